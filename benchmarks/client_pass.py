@@ -12,8 +12,8 @@ from pathlib import Path
 
 import torch
 
-from gpsl.client.engine import ClientEngine
-from gpsl.client.sample_loader import SampleLoader
+from gpsl.client.datasets.sample_loader import SampleLoader
+from gpsl.client.passes.engine import ClientEngine
 from gpsl.deployment.cluster_file import load_cluster_file
 from gpsl.heap import retain_freed_memory
 from gpsl.model.tensors import WeightsCodec

@@ -14,9 +14,9 @@ import torch
 from gpsl.ledger.layout import Layout, RowType
 from gpsl.model.loading import load_task, select_device
 from gpsl.model.tensors import encode_rows, encode_tensor
+from gpsl.replica.trainer.state.halves import SplitModel
+from gpsl.replica.trainer.step import server_step
 from gpsl.settings import PipelineSettings, RunSettings, TrainingSettings
-from gpsl.trainer import server_step
-from gpsl.trainer.halves import SplitModel
 
 sys.path.append(str(Path(__file__).parents[1] / "examples" / "chest_xray"))
 

@@ -10,7 +10,7 @@ import time
 import warnings
 from pathlib import Path
 
-from gpsl.trainer.cpu.sgemm import load_native_sgemm
+from gpsl.replica.trainer.cpu.sgemm import load_native_sgemm
 
 load_native_sgemm()
 
@@ -19,10 +19,10 @@ import torch
 from gpsl.ledger.layout import Layout, RowType
 from gpsl.model.loading import load_task
 from gpsl.model.tensors import encode_tensor
+from gpsl.replica.trainer.local_trainer import LocalTrainer
 from gpsl.settings import PipelineSettings, RunSettings, load_toml
 from gpsl.simulation.synthetic import CUT_SIZE, SyntheticDataset, build_task_config
 from gpsl.simulation.workload import Workload
-from gpsl.trainer.local_trainer import LocalTrainer
 
 WORKLOAD_PATH = Path(__file__).parents[1] / "workloads" / "lan.toml"
 WINDOW_STEPS, WINDOW_COUNT = 256, 32

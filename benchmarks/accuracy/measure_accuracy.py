@@ -10,14 +10,14 @@ import sys
 import warnings
 from pathlib import Path
 
-from gpsl.trainer.cpu.sgemm import load_native_sgemm
+from gpsl.replica.trainer.cpu.sgemm import load_native_sgemm
 
 
 def measure_accuracy(workload_path: str, overrides: list[str]) -> dict:
     import torch
 
+    from gpsl.planning.rehearsal import rehearse_run
     from gpsl.simulation.workload_files import load_workload
-    from gpsl.tuning.rehearsal import rehearse_run
 
     warnings.filterwarnings("ignore", message=r"Detected call of `lr_scheduler.step\(\)` before")
     torch.set_flush_denormal(True)

@@ -8,7 +8,7 @@ import sys
 from pathlib import Path
 
 from benchmarks.accuracy.measure_accuracy import measure_accuracy
-from gpsl.trainer.cpu.sgemm import load_native_sgemm
+from gpsl.replica.trainer.cpu.sgemm import load_native_sgemm
 
 
 def measure_random_task(index: int, overrides: list[str]) -> dict:

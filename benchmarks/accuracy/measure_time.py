@@ -11,13 +11,13 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from gpsl.planning.candidates import estimate_train_s
+from gpsl.planning.costs import CostRequest, measure_task
+from gpsl.planning.workers import WorkerPool
 from gpsl.schedule.forecast import forecast_windows
 from gpsl.schedule.limits import choose_pipeline_settings
 from gpsl.simulation.population import build_population
 from gpsl.simulation.workload_files import load_workload
-from gpsl.tuning.candidates import estimate_train_s
-from gpsl.tuning.costs import CostRequest, measure_task
-from gpsl.tuning.workers import WorkerPool
 
 REFERENCE_PATH = Path(__file__).parents[2] / "workloads/reference.toml"
 LEADER_MBIT_S = 10_000

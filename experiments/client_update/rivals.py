@@ -3,7 +3,7 @@
 import torch
 
 from experiments.client_update.polar import Direction, OrthogonalUpdate
-from gpsl.trainer.parameter_blocks import Block
+from gpsl.replica.trainer.stale_update.parameter_blocks import Block
 
 COVARIANCE_DECAY = 0.9
 MOMENTUM = 0.5

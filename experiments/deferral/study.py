@@ -12,14 +12,18 @@ import numpy as np
 import torch
 
 from experiments.deferred_slots.study import REFERENCE_WORKLOAD, measure_bias, train_on_slots
-from gpsl.coordinator.drop_guard import check_departures
-from gpsl.coordinator.membership import build_departure
-from gpsl.coordinator.readmission import plan_keeping_return, plan_missed_drop, plan_reselecting_return
-from gpsl.coordinator.row_changes import build_withdrawal
 from gpsl.ledger import commands
 from gpsl.ledger.layout import Layout, RowType
 from gpsl.ledger.run_state import RunState, digest_samples
 from gpsl.model.loading import load_task
+from gpsl.replica.coordinator.membership.departures import build_departure
+from gpsl.replica.coordinator.membership.drop_guard import check_departures
+from gpsl.replica.coordinator.membership.readmission import (
+    plan_keeping_return,
+    plan_missed_drop,
+    plan_reselecting_return,
+)
+from gpsl.replica.coordinator.step.row_changes import build_withdrawal
 from gpsl.sampling import draw_block
 from gpsl.sampling.deferral import is_within_deferral_limits, may_defer_client
 from gpsl.settings import ClusterSettings, PipelineSettings, RunSettings, load_toml

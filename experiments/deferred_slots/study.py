@@ -14,6 +14,7 @@ from experiments.deferred_slots.model import ModelCluster
 from experiments.deferred_slots.policy import CatchUpPool, Cluster, RedrawPool, run_epoch
 from experiments.deferred_slots.server import Server
 from gpsl.model.loading import load_task
+from gpsl.planning.timing import Costs, estimate_timing
 from gpsl.processes import run_event_loop
 from gpsl.sampling.schedule import rank_occurrences
 from gpsl.schedule.windows import plan_windows
@@ -23,7 +24,6 @@ from gpsl.simulation.population import Population
 from gpsl.simulation.stalls import build_link_profiles
 from gpsl.simulation.synthetic import SyntheticTask, build_task_config, evaluate_accuracy
 from gpsl.simulation.workload import StallSettings, Workload
-from gpsl.tuning.timing import Costs, estimate_timing
 
 REFERENCE_WORKLOAD = Path(__file__).parents[2] / "workloads/reference.toml"
 STEP_S, COMMIT_S = 0.0005, 0.002

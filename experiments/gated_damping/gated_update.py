@@ -5,7 +5,7 @@ from unittest.mock import patch
 
 import torch
 
-from gpsl.trainer.integrated_update import TRIAL_SETTINGS, IntegratedUpdate
+from gpsl.replica.trainer.stale_update.integrated_update import TRIAL_SETTINGS, IntegratedUpdate
 
 
 def compute_sign_gate(gradients):

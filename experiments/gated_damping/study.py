@@ -13,7 +13,7 @@ from unittest.mock import patch
 from benchmarks.accuracy.measure_accuracy import measure_accuracy
 from benchmarks.accuracy.measure_random_task import measure_random_task
 from experiments.gated_damping.gated_update import GATES, GatedUpdate
-from gpsl.trainer.integrated_update import IntegratedUpdate
+from gpsl.replica.trainer.stale_update.integrated_update import IntegratedUpdate
 
 RANDOM_TASK_STEPS = 12_000
 
@@ -44,7 +44,7 @@ def main():
     if options["update"] not in ("exact", "integrated"):
         gate_name, round_count = options["update"].split(":")
         build_update = functools.partial(GatedUpdate, GATES[gate_name], int(round_count))
-    with patch("gpsl.trainer.client_update.IntegratedUpdate", build_update):
+    with patch("gpsl.replica.trainer.step.client_update.IntegratedUpdate", build_update):
         print(json.dumps(options | {"metrics": measure_metrics(**options)}))
 
 

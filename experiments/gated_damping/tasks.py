@@ -5,7 +5,7 @@ import math
 import torch
 from torch import nn
 
-from tests.tuning.test_known_issues import BatchedDataset, UnscaledTargetTask
+from tests.planning.test_known_issues import BatchedDataset, UnscaledTargetTask
 
 
 class SquaredErrorTask(UnscaledTargetTask):

@@ -16,10 +16,10 @@ import torch
 from xray_task import ChestXrayTask, normalize_image
 
 from gpsl.heap import retain_freed_memory
+from gpsl.planning.rehearsal import rehearse_run
 from gpsl.schedule import limits
 from gpsl.settings import convert_toml
 from gpsl.simulation.workload import Workload
-from gpsl.tuning.rehearsal import rehearse_run
 
 EXACT = ["training.window_steps=1", "training.pipeline_depth=1"]
 BOTTLENECK = ["task.bottleneck_channels=80", "training.activation_dtype=qint4"]

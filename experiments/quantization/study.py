@@ -12,8 +12,8 @@ from gpsl.ledger.layout import RowType
 from gpsl.model.loading import load_task
 from gpsl.model.metrics import compute_default_metrics
 from gpsl.model.tensors import decode_rows, encode_rows
+from gpsl.replica.trainer.cpu.fused_step import step_optimizer
 from gpsl.settings import RunSettings, TrainingSettings
-from gpsl.trainer.cpu.fused_step import step_optimizer
 
 sys.path.append(str(Path(__file__).parents[2] / "examples" / "chest_xray"))
 

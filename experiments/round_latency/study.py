@@ -8,11 +8,11 @@ from pathlib import Path
 
 import numpy as np
 
+from gpsl.planning.client_timing import Clients
+from gpsl.planning.timing import Costs, _Simulation
 from gpsl.schedule.windows import plan_windows
 from gpsl.settings import PipelineSettings, WindowSchedule, load_toml
 from gpsl.simulation.workload import Workload
-from gpsl.tuning.client_timing import Clients
-from gpsl.tuning.timing import Costs, _Simulation
 
 COSTS = Costs(
     step_s=4e-4,

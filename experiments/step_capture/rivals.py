@@ -7,7 +7,7 @@ import statistics
 import time
 import warnings
 
-from gpsl.trainer.cpu.sgemm import load_native_sgemm, set_thread_count
+from gpsl.replica.trainer.cpu.sgemm import load_native_sgemm, set_thread_count
 
 load_native_sgemm()
 
@@ -15,7 +15,7 @@ import torch
 from torch import nn
 from torch.fx.experimental.proxy_tensor import make_fx
 
-from gpsl.trainer.cpu.captured_step import CapturedPass, PassResult
+from gpsl.replica.trainer.cpu.captured_step import CapturedPass, PassResult
 
 TURN_STEPS, TURN_COUNT = 32, 40
 MODEL = nn.Sequential(nn.Linear(32, 128), nn.ReLU(), nn.Linear(128, 128), nn.ReLU(), nn.Linear(128, 14))

@@ -11,7 +11,7 @@ from gpsl.release import RELEASE
 if TYPE_CHECKING:
     from gpsl.model.batch_norm import freeze_batch_norm
     from gpsl.model.dataset_split import split_dataset
-    from gpsl.model.splitting import split_model
+    from gpsl.model.splitting.split import split_model
     from gpsl.model.task import ClientContext, Task
 
 __version__ = RELEASE
@@ -22,7 +22,7 @@ _MODULE_BY_NAME = {
     "Task": "gpsl.model.task",
     "freeze_batch_norm": "gpsl.model.batch_norm",
     "split_dataset": "gpsl.model.dataset_split",
-    "split_model": "gpsl.model.splitting",
+    "split_model": "gpsl.model.splitting.split",
 }
 
 

@@ -10,18 +10,18 @@ from gpsl.audit.ledger_file import write_ledger
 from gpsl.audit.run import audit_run
 from gpsl.client.records import CHAIN_FILE_NAME, RECORDS_FORMAT_VERSION, RecordsHeader, SampleRecord
 from gpsl.consensus.interface import Entry
-from gpsl.coordinator.readmission import (
-    plan_admission,
-    plan_keeping_return,
-    plan_missed_drop,
-    plan_reselecting_return,
-)
 from gpsl.ledger import commands
 from gpsl.ledger.chain import MAGIC
 from gpsl.ledger.commands import Allocation
 from gpsl.ledger.layout import Layout, RowType
 from gpsl.ledger.run_state import digest_samples
 from gpsl.ledger.state import ClusterState
+from gpsl.replica.coordinator.membership.readmission import (
+    plan_admission,
+    plan_keeping_return,
+    plan_missed_drop,
+    plan_reselecting_return,
+)
 from gpsl.sampling.draws import draw_block, draw_head_slots
 from gpsl.sampling.permutation import build_sample_order
 from gpsl.settings import PipelineSettings, RunSettings, TrainingSettings

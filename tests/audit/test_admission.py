@@ -3,9 +3,9 @@
 import numpy as np
 import pytest
 
-from gpsl.audit import replay
+from gpsl.audit.replay import run_replay as replay
 from gpsl.audit.run import format_audit
-from gpsl.coordinator import readmission
+from gpsl.replica.coordinator.membership import readmission
 from gpsl.sampling.draws import draw_admission_offsets
 from tests.audit.recorded_run import RecordedRun
 from tests.audit.test_promises import assert_violation

@@ -12,8 +12,8 @@ import typer
 from typer.testing import CliRunner
 
 from gpsl.cli.audit import run_audit, write_report
+from gpsl.client.datasets.sample_list import SampleList
 from gpsl.client.records import write_previous_run_id
-from gpsl.client.sample_list import SampleList
 from gpsl.errors import GpslError
 from gpsl.ledger import commands
 from gpsl.ledger.chain import LINK_BYTES

@@ -8,8 +8,8 @@ import pytest
 
 from gpsl.audit.run import audit_run, format_audit
 from gpsl.audit.sample_lookup import find_sample_uses, format_lookup
+from gpsl.client.datasets.sample_list import SampleList
 from gpsl.client.records import RECORDS_FORMAT_VERSION, RecordsHeader
-from gpsl.client.sample_list import SampleList
 from tests.audit.recorded_run import RecordedRun, encode_records, get_verdict
 
 

@@ -7,9 +7,10 @@ import msgspec
 import numpy as np
 import pytest
 
-from gpsl.audit import client_evidence, parallel
-from gpsl.audit.history import extract_run
+from gpsl.audit import parallel
+from gpsl.audit.checks import client_evidence
 from gpsl.audit.ledger_file import read_ledger, write_ledger
+from gpsl.audit.replay.history import extract_run
 from gpsl.audit.result import Findings
 from gpsl.audit.run import audit_run, format_audit
 from gpsl.consensus.interface import Entry
@@ -397,7 +398,7 @@ def test_ledger_file_round_trips_and_detects_damage(tmp_path):
 
 
 def test_audit_does_not_import_the_code_that_it_checks():
-    code = "import sys, gpsl.audit.run, gpsl.audit.report; print(*sys.modules)"
+    code = "import sys, gpsl.audit.run, gpsl.audit.report.page; print(*sys.modules)"
     modules = subprocess.run(
         [sys.executable, "-c", code], capture_output=True, text=True, check=True
     ).stdout.split()

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from gpsl.audit.run import format_audit
-from gpsl.coordinator import readmission
+from gpsl.replica.coordinator.membership import readmission
 from gpsl.sampling import deferral
 from tests.audit.recorded_run import RecordedRun
 from tests.audit.test_promises import assert_violation

@@ -3,7 +3,7 @@
 import msgspec
 import pytest
 
-from gpsl.audit.report import render_report
+from gpsl.audit.report.page import render_report
 from gpsl.audit.run import audit_entries
 from gpsl.settings import WindowSchedule
 from tests.audit.recorded_run import compute_digest

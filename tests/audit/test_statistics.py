@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 from scipy.stats import hypergeom
 
-from gpsl.audit.span_statistics import compute_span_sums
+from gpsl.audit.checks.span_statistics import compute_span_sums
 from gpsl.ledger.layout import RowType
 from gpsl.sampling import iterate_batches
 from tests.audit.biased_draws import build_rounded_draw, build_stall_avoiding_draw

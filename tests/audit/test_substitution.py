@@ -7,11 +7,12 @@ import msgspec
 import numpy as np
 import pytest
 
-from gpsl.audit import replay, substitute_replay
+from gpsl.audit.replay import run_replay as replay
+from gpsl.audit.replay import substitute_replay
 from gpsl.audit.run import format_audit
 from gpsl.client.records import merge_revisions
-from gpsl.coordinator.readmission import plan_keeping_return
 from gpsl.ledger.commands import Withdrawal
+from gpsl.replica.coordinator.membership.readmission import plan_keeping_return
 from gpsl.sampling import schedule, substitution
 from gpsl.sampling.draws import draw_block
 from tests.audit.recorded_run import RecordedRun

@@ -1,6 +1,6 @@
 from types import SimpleNamespace
 
-from gpsl.audit.tensorboard import write_event_files
+from gpsl.audit.report.tensorboard import write_event_files
 
 
 def test_names_that_differ_in_punctuation_keep_their_own_tags(tmp_path):

@@ -10,8 +10,8 @@ import uvloop
 from torch.utils.data import random_split
 
 from gpsl.client.check import check_connections
-from gpsl.client.dataset_source import DatasetSource
-from gpsl.client.engine import ClientEngine
+from gpsl.client.datasets.dataset_source import DatasetSource
+from gpsl.client.passes.engine import ClientEngine
 from gpsl.deployment import certificates
 from gpsl.deployment.bundle import load_bundle
 from gpsl.deployment.operator import Operator, RequestFailedError

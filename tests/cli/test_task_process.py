@@ -127,7 +127,7 @@ def test_each_run_starts_from_new_processes(tmp_path, monkeypatch):
 def test_exit_handler_that_breaks_the_trainers_main_thread_causes_no_traceback():
     source = """
 import atexit, socket, threading
-from gpsl.trainer.process import _read_requests, _start_thread
+from gpsl.replica.trainer.process import _read_requests, _start_thread
 is_exiting = threading.Event()
 atexit.register(lambda: (is_exiting.set(), threading.main_thread().join(0.5)))
 stream, peer = socket.socketpair()

@@ -4,8 +4,8 @@ import shutil
 from types import SimpleNamespace
 
 from gpsl.client.worker import ClientWorker
-from gpsl.coordinator.inventory import build_allocation
 from gpsl.protocol import client_messages as wire
+from gpsl.replica.coordinator.epoch.inventory import build_allocation
 from tests.client.test_sample_identity import get_numbers
 from tests.client.test_worker import WEIGHTS, create_work, finish_job, start_worker
 

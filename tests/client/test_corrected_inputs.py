@@ -5,11 +5,11 @@ import contextlib
 import msgspec
 import pytest
 
-from gpsl.client.sample_list import SampleListChangedError
+from gpsl.client.datasets.sample_list import SampleListChangedError
 from gpsl.protocol import client_messages as wire
 from tests.client.test_sample_identity import NumberedSamples
 from tests.client.test_worker import start_worker
-from tests.coordinator.test_client_data_reports import build_allocations
+from tests.replica.coordinator.test_client_data_reports import build_allocations
 
 
 class SkewedSamples(NumberedSamples):

@@ -9,7 +9,7 @@ import pytest
 import torch
 from torch.utils.data import ConcatDataset, Subset, TensorDataset
 
-from gpsl.client.dataset_layers import copy_wrappers
+from gpsl.client.datasets.dataset_layers import copy_wrappers
 from gpsl.errors import DataError
 from gpsl.protocol import client_messages as wire
 from tests.client.test_sample_identity import (

@@ -3,7 +3,7 @@
 import pytest
 import torch
 
-from gpsl.client.model_check import check_auxiliary_losses
+from gpsl.client.checks.model_check import check_auxiliary_losses
 from gpsl.errors import TaskError
 
 

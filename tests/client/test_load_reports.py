@@ -9,11 +9,12 @@ from unittest.mock import MagicMock, Mock
 import msgspec
 import pytest
 
-from gpsl.client import content_probes, load_reporter, runner, sample_keys, sample_search
-from gpsl.client.load_reporter import LoadReporter, LoadTimer
-from gpsl.coordinator.timeouts import MAX_LOAD_TIMEOUTS, MIN_LOAD_LIMIT_S, ClientTimers
+from gpsl.client.connection import load_reporter, runner
+from gpsl.client.connection.load_reporter import LoadReporter, LoadTimer
+from gpsl.client.datasets import content_probes, sample_keys, sample_search
 from gpsl.protocol import client_messages as wire
 from gpsl.protocol.validation_skips import describe_skips
+from gpsl.replica.coordinator.membership.timeouts import MAX_LOAD_TIMEOUTS, MIN_LOAD_LIMIT_S, ClientTimers
 from gpsl.settings import RunSettings
 from tests.client.test_order_probes import SlowSamples
 from tests.client.test_sample_identity import open_epoch, request_rows

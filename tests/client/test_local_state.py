@@ -7,10 +7,10 @@ import sys
 import pytest
 import torch
 
-from gpsl.client import open_epochs
+from gpsl.client.datasets import open_epochs
+from gpsl.client.datasets.sample_list import SAMPLE_LISTS_DIRECTORY_NAME, read_sample_ids
 from gpsl.client.records import read_client_names, read_sample_records, read_withdrawals
-from gpsl.client.sample_list import SAMPLE_LISTS_DIRECTORY_NAME, read_sample_ids
-from gpsl.client.split_store import SPLIT_HISTORIES_DIRECTORY_NAME
+from gpsl.client.validation.split_store import SPLIT_HISTORIES_DIRECTORY_NAME
 from gpsl.errors import DataError
 from gpsl.ledger.chain import LINK_BYTES, ChainFile
 from gpsl.ledger.commands import Withdrawal

@@ -9,8 +9,8 @@ import msgspec
 import pytest
 import torch
 
-from gpsl.client import content_probes, sample_keys, sample_search
-from gpsl.client.sample_list import SampleList, SampleListChangedError
+from gpsl.client.datasets import content_probes, sample_keys, sample_search
+from gpsl.client.datasets.sample_list import SampleList, SampleListChangedError
 from gpsl.errors import DataError, DatasetLoadError, TaskError
 from gpsl.protocol import client_messages as wire
 from gpsl.settings import ClusterSettings

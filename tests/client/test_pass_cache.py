@@ -8,13 +8,13 @@ import torch
 from torch import nn
 from torch.utils.checkpoint import checkpoint
 
-from gpsl.client import engine as client_engine
-from gpsl.client import pass_cache
-from gpsl.client.pass_cache import PassCache, RetainedGraph
+from gpsl.client.passes import engine as client_engine
+from gpsl.client.passes import pass_cache
+from gpsl.client.passes.pass_cache import PassCache, RetainedGraph
 from gpsl.host_memory import can_grow_cache
 from gpsl.model.batch_norm import freeze_batch_norm
 from gpsl.model.tensors import WeightsCodec
-from tests.training import test_client_engine as models
+from tests.client import test_client_engine as models
 from tests.training.tasks import CUT, FEATURES
 
 start_engine = models.start_engine

@@ -7,8 +7,8 @@ from unittest.mock import Mock
 
 import pytest
 
-from gpsl.client import runner
-from gpsl.client.protocol import ClientProtocol
+from gpsl.client.connection import runner
+from gpsl.client.connection.protocol import ClientProtocol
 from gpsl.errors import ConfigurationError
 from gpsl.ledger.chain import ChainError, read_link
 from gpsl.model.task import ClientContext
@@ -17,7 +17,7 @@ from gpsl.settings import RunSettings, TrainingSettings
 from gpsl.transport.key_agreement import MaskingKey
 from gpsl.transport.tls import Credentials
 from tests.consensus.replica_sets import build_set
-from tests.storage.chains import RUN_ID, build_chain, get_weights
+from tests.ledger.chains import RUN_ID, build_chain, get_weights
 
 LEADER = 0
 MASKING_KEY = MaskingKey(bytes(32), b"")

@@ -1,6 +1,6 @@
 from unittest.mock import Mock
 
-from gpsl.client.protocol import ClientProtocol
+from gpsl.client.connection.protocol import ClientProtocol
 from gpsl.protocol import client_messages as wire
 
 

@@ -1,6 +1,6 @@
 import json
 
-from gpsl.client.replica_addresses import FILE_NAME, ReplicaAddresses
+from gpsl.client.connection.replica_addresses import FILE_NAME, ReplicaAddresses
 from tests.consensus.replica_sets import build_set, complete_change
 
 INITIAL = build_set("abc")

@@ -2,11 +2,11 @@ from unittest.mock import MagicMock
 
 import pytest
 
-from gpsl.client.sample_list import SampleListChangedError
-from gpsl.coordinator.membership import Membership, build_departure
+from gpsl.client.datasets.sample_list import SampleListChangedError
 from gpsl.errors import SAMPLE_LIST_CHANGED, DataError
 from gpsl.ledger.commands import Allocation
 from gpsl.protocol import client_messages as wire
+from gpsl.replica.coordinator.membership.departures import Membership, build_departure
 from tests.audit.recorded_run import RecordedRun
 from tests.client.test_protocol import Client
 

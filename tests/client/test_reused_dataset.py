@@ -9,7 +9,7 @@ import torch
 from torch.utils.data import Subset, default_collate
 
 from gpsl import ClientContext
-from gpsl.client.dataset_source import DatasetSource
+from gpsl.client.datasets.dataset_source import DatasetSource
 from tests.client.test_sample_identity import (
     Augmented,
     NumberedSamples,

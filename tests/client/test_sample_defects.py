@@ -9,10 +9,10 @@ import pytest
 import torch
 from torch.utils.data import TensorDataset
 
-from gpsl.client import sample_loader
-from gpsl.client.dataset_source import DatasetSource
-from gpsl.client.engine import ClientEngine
-from gpsl.client.sample_loader import SampleLoader
+from gpsl.client.datasets import sample_loader
+from gpsl.client.datasets.dataset_source import DatasetSource
+from gpsl.client.datasets.sample_loader import SampleLoader
+from gpsl.client.passes.engine import ClientEngine
 from gpsl.deployment.cluster_file import ClusterFile
 from gpsl.errors import TaskError
 from gpsl.ledger.layout import RowType

@@ -8,10 +8,10 @@ import numpy as np
 import pytest
 import torch
 
-from gpsl.client.content_probes import _project_inputs, is_other_content
-from gpsl.client.inputs import measure_magnitude
-from gpsl.client.model_check import check_sample_independence
-from gpsl.client.sample_errors import find_host_error, iterate_causes, measure_burst
+from gpsl.client.checks.model_check import check_sample_independence
+from gpsl.client.datasets.content_probes import _project_inputs, is_other_content
+from gpsl.client.datasets.sample_errors import find_host_error, iterate_causes, measure_burst
+from gpsl.client.passes.inputs import measure_magnitude
 from gpsl.errors import TaskError
 
 SAMPLE_COUNT = 100_000

@@ -9,7 +9,7 @@ import pytest
 import torch
 from torch.utils.data import ConcatDataset, Dataset, Subset, random_split
 
-from gpsl.client.boundary_samples import BORROWED_SAMPLES_DIRECTORY_NAME
+from gpsl.client.datasets.boundary_samples import BORROWED_SAMPLES_DIRECTORY_NAME
 from gpsl.errors import DataError
 from gpsl.ledger.commands import Allocation
 from gpsl.protocol import client_messages as wire

@@ -6,7 +6,7 @@ import torch
 from msgspec.structs import replace
 from torch.utils.data import TensorDataset
 
-from gpsl.client.sample_list import SampleList, SampleListChangedError, read_sample_ids
+from gpsl.client.datasets.sample_list import SampleList, SampleListChangedError, read_sample_ids
 from gpsl.protocol import client_messages as wire
 from tests.cli.image_task import load_images, write_clinic
 from tests.client.test_worker import commit_allocation, create_work, finish_job, start_worker

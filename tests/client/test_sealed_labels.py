@@ -3,8 +3,8 @@
 import numpy as np
 import pytest
 
+from gpsl.client.passes.sealed_labels import SealedLabels
 from gpsl.client.records import RecordWriter, SampleRecord
-from gpsl.client.sealed_labels import SealedLabels
 from gpsl.ledger.layout import RowType
 from gpsl.protocol import client_messages as wire
 

@@ -8,14 +8,14 @@ from unittest import mock
 import pytest
 import torch
 
-from gpsl.client.engine import ClientEngine
+from gpsl.client.passes.engine import ClientEngine
 from gpsl.client.worker import ClientWorker
 from gpsl.errors import ConfigurationError
 from gpsl.model.task import ClientContext
 from gpsl.protocol.client_messages import Announcement
 from gpsl.settings import RunSettings, TrainingSettings
 from tests.client.test_sample_identity import open_epoch
-from tests.training.task_files import install_files
+from tests.model.task_files import install_files
 
 TASK_NAME = "weighted_task:WeightedTask"
 TEMPLATE = """

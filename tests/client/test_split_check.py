@@ -4,10 +4,10 @@ import pytest
 import torch
 from torch import nn
 
-from gpsl.client.engine import ClientEngine
+from gpsl.client.passes.engine import ClientEngine
 from gpsl.errors import TaskError
 from gpsl.settings import RunSettings, TrainingSettings
-from tests.training.split_models import MODEL_CLASSES, TASK_NAME, Plain, SplitTask
+from tests.model.split_models import MODEL_CLASSES, TASK_NAME, Plain, SplitTask
 from tests.training.tasks import FEATURES
 
 

@@ -8,8 +8,8 @@ import numpy as np
 import pytest
 import torch
 
-from gpsl.client.protocol import ClientProtocol
-from gpsl.client.row_reader import RowReader
+from gpsl.client.connection.protocol import ClientProtocol
+from gpsl.client.datasets.row_reader import RowReader
 from gpsl.errors import ConfigurationError, TaskError
 from gpsl.protocol import client_messages as wire
 from tests.cli.image_task import IMAGE_SIZE, ImageTask

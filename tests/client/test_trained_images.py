@@ -6,10 +6,11 @@ import torch
 from PIL import Image
 from torch.utils.data import ConcatDataset, Subset
 
-from gpsl.client import sample_keys, split_store
-from gpsl.client.former_splits import FORMER_SPLITS_DIRECTORY_NAME, FormerSplit
+from gpsl.client.datasets import sample_keys
 from gpsl.client.state_file import StateFile
-from gpsl.client.trained_images import TRAINED_IMAGES_DIRECTORY_NAME
+from gpsl.client.validation import split_store
+from gpsl.client.validation.former_splits import FORMER_SPLITS_DIRECTORY_NAME, FormerSplit
+from gpsl.client.validation.trained_images import TRAINED_IMAGES_DIRECTORY_NAME
 from gpsl.data import ImageDataset
 from gpsl.ledger.commands import Withdrawal
 from tests.cli.image_task import IMAGE_SIZE

@@ -2,7 +2,7 @@
 
 import math
 
-from gpsl.client.uploads import MAX_UNPACED_BYTES, UploadQueue
+from gpsl.client.connection.uploads import MAX_UNPACED_BYTES, UploadQueue
 from gpsl.protocol import client_messages as wire
 
 LARGE = memoryview(bytes(MAX_UNPACED_BYTES + 1))

@@ -10,8 +10,8 @@ import torch
 from torch.utils.data import ConcatDataset, Subset, default_collate
 
 from gpsl import ClientContext, split_dataset
-from gpsl.client.dataset_source import DatasetSource
-from gpsl.client.sample_list import SampleListChangedError
+from gpsl.client.datasets.dataset_source import DatasetSource
+from gpsl.client.datasets.sample_list import SampleListChangedError
 from gpsl.client.worker import ClientWorker
 from gpsl.data import image_dataset
 from gpsl.errors import DataError, TaskError

@@ -15,8 +15,8 @@ import torch
 from torch.utils.data import ConcatDataset, Subset, TensorDataset, random_split
 
 import gpsl
-from gpsl.client import split_listing
-from gpsl.client.sample_list import SampleListChangedError
+from gpsl.client.datasets.sample_list import SampleListChangedError
+from gpsl.client.validation import split_listing
 from gpsl.errors import TaskError
 from gpsl.protocol.validation_skips import describe_skips
 from tests.client.split_clinic import Clinic

@@ -14,10 +14,10 @@ import pytest
 import torch
 from torch.utils.data import Subset
 
-from gpsl.client import pass_cache
-from gpsl.client.engine import ClientEngine
-from gpsl.client.protocol import WindowJob, _describe_kind
-from gpsl.client.sample_list import SAMPLE_LISTS_DIRECTORY_NAME, read_sample_ids
+from gpsl.client.connection.protocol import WindowJob, _describe_kind
+from gpsl.client.datasets.sample_list import SAMPLE_LISTS_DIRECTORY_NAME, read_sample_ids
+from gpsl.client.passes import pass_cache
+from gpsl.client.passes.engine import ClientEngine
 from gpsl.client.worker import ClientWorker
 from gpsl.data import image_dataset, image_files
 from gpsl.data.image_files import load_image

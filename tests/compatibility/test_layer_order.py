@@ -1,7 +1,7 @@
 """Release 0.2.0 registered a layer first if `forward` read its dtype before the other layers ran."""
 
 from gpsl.protocol import operator_messages as api
-from tests.coordinator.test_operator_requests import Replica
+from tests.replica.coordinator.test_operator_requests import Replica
 
 
 def test_run_with_another_layer_order_is_neither_trained_nor_evaluated():

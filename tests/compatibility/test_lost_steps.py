@@ -1,7 +1,7 @@
 """After a failed trial, release 0.2.0 restarted the schedulers and let them catch up by skipping steps."""
 
-from gpsl.model.state_codec import Snapshot, decode_state
-from tests.training.test_trainer import STEP_COUNT, SplitRun, fail_over
+from gpsl.model.state.codec import Snapshot, decode_state
+from tests.replica.trainer.test_trainer import STEP_COUNT, SplitRun, fail_over
 
 HALVES = ("client", "server")
 

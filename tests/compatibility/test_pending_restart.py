@@ -6,7 +6,7 @@ from torch import optim
 from gpsl.errors import TaskError
 from gpsl.settings import PipelineSettings
 from tests.compatibility.test_stored_schedules import EXACT_STATE
-from tests.training.test_client_update import build_updater
+from tests.replica.trainer.test_client_update import build_updater
 
 
 def test_pending_restart_is_refused_with_the_upgrade_step():

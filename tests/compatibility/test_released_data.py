@@ -19,7 +19,7 @@ import safetensors.torch
 import torch
 
 from gpsl.audit.run import audit_run
-from gpsl.client.sample_list import read_sample_ids
+from gpsl.client.datasets.sample_list import read_sample_ids
 from gpsl.deployment.bundle import read_bundle_file
 from gpsl.deployment.provision import reissue_cluster
 from gpsl.ledger.commands import DropSamples

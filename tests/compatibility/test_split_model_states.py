@@ -8,12 +8,12 @@ import torch
 
 from gpsl.model.export import read_state_dicts
 from gpsl.model.loading import build_client_model, compute_fingerprint
-from tests.training import split_models
-from tests.training.test_splitting import export_model
-from tests.training.test_trainer import CPU, SplitRun, fail_over
+from tests.model import split_models
+from tests.model.test_splitting import export_model
+from tests.replica.trainer.test_trainer import CPU, SplitRun, fail_over
 
 TASK_NAMES = {
-    "Transformer": "tests.training.test_splitting:TransformerTask",
+    "Transformer": "tests.model.test_splitting:TransformerTask",
     "Aliased": split_models.TASK_NAME,
 }
 

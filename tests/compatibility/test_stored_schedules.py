@@ -12,13 +12,18 @@ import torch
 from torch import optim
 
 from gpsl.cli.simulate import DEMO_WORKLOAD
-from gpsl.coordinator.abandonment import plan_successor
 from gpsl.errors import ConfigurationError
 from gpsl.ledger.replica_files import ReplicaFiles
+from gpsl.replica.coordinator.abandonment import plan_successor
 from gpsl.settings import PipelineSettings
 from gpsl.simulation.directory import Manifest, SimulationDirectory
 from gpsl.simulation.workload_files import load_workload
-from tests.training.test_client_update import build_updater, build_window, draw_gradients, flatten_weights
+from tests.replica.trainer.test_client_update import (
+    build_updater,
+    build_window,
+    draw_gradients,
+    flatten_weights,
+)
 
 PIPELINE = PipelineSettings(25, 8, is_automatic=True, client_update="natural", client_training_steps=990)
 EXACT_STATE = {"controller": {"client_training_steps": None, "mode": "exact", "reason": "exact training: "}}

@@ -5,7 +5,12 @@ from msgspec.structs import replace
 from torch import optim
 
 from gpsl.settings import PipelineSettings
-from tests.training.test_client_update import build_updater, build_window, draw_gradients, flatten_weights
+from tests.replica.trainer.test_client_update import (
+    build_updater,
+    build_window,
+    draw_gradients,
+    flatten_weights,
+)
 
 PIPELINE = PipelineSettings(90, 2, client_lr_power=1.0, is_automatic=True, client_update="integrated")
 

@@ -14,9 +14,9 @@ from gpsl.consensus.messages import RepairReply, RepairRequest
 from gpsl.storage.blobs import find_blob, get_blob_path, list_blobs, load_blob
 from gpsl.storage.files import StorageError
 from gpsl.storage.packs import get_pack_path, list_packs, read_packed_blob
-from tests.deterministic import planted_bugs
-from tests.deterministic.cluster import SMALL_LIMITS
-from tests.deterministic.scenario import Scenario
+from tests.simulations.consensus import planted_bugs
+from tests.simulations.consensus.cluster import SMALL_LIMITS
+from tests.simulations.consensus.scenario import Scenario
 
 UNPACKED_LIMITS = replace(SMALL_LIMITS, pack_count=0)
 with_and_without_packs = pytest.mark.parametrize(

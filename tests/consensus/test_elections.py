@@ -7,9 +7,9 @@ import pytest
 from gpsl.consensus.interface import Entry, Propose
 from gpsl.consensus.log_segments import LogWriter
 from gpsl.consensus.messages import Append
-from tests.deterministic import planted_bugs
-from tests.deterministic.cluster import SMALL_LIMITS
-from tests.deterministic.scenario import Scenario
+from tests.simulations.consensus import planted_bugs
+from tests.simulations.consensus.cluster import SMALL_LIMITS
+from tests.simulations.consensus.scenario import Scenario
 
 
 @pytest.mark.parametrize("replica_count", [1, 2, 3, 5])

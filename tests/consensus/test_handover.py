@@ -6,8 +6,8 @@ import pytest
 
 from gpsl.consensus.interface import ConfirmLeadership, LeadershipConfirmed, ReportHealth, TransferLeadership
 from gpsl.consensus.messages import Append
-from tests.deterministic.cluster import SMALL_LIMITS
-from tests.deterministic.scenario import Scenario
+from tests.simulations.consensus.cluster import SMALL_LIMITS
+from tests.simulations.consensus.scenario import Scenario
 
 TAKEOVER_TIMEOUT = 15 / 0.4
 

@@ -10,14 +10,14 @@ from gpsl.consensus.log_segments import LogWriter
 from gpsl.storage.files import StorageError
 from tests.consensus.replica_sets import build_addresses, build_set, complete_change
 from tests.consensus.test_replica_changes import ChangingScenario
-from tests.deterministic.histories import (
+from tests.simulations.consensus.histories import (
     back_up_cluster,
     expect_exclusion,
     omit_term_nonces,
     restore_cluster,
     run_history_seed,
 )
-from tests.deterministic.scenario import Scenario
+from tests.simulations.consensus.scenario import Scenario
 
 
 def commit_payloads(cluster, name, count):

@@ -8,9 +8,9 @@ from gpsl.consensus.interface import Entry, OverrideRecovery
 from gpsl.consensus.log import ReplicatedLog
 from gpsl.consensus.log_segments import LogWriter, _encode_entry, scan_intact_records
 from gpsl.storage.blobs import get_blob_path, load_blob
-from tests.deterministic.cluster import SMALL_LIMITS, locate_record
-from tests.deterministic.file_system import SimulatedFileSystem
-from tests.deterministic.scenario import Scenario
+from tests.simulations.consensus.cluster import SMALL_LIMITS, locate_record
+from tests.simulations.consensus.file_system import SimulatedFileSystem
+from tests.simulations.consensus.scenario import Scenario
 
 PAYLOADS = [b"%d" % number for number in range(12)]
 

@@ -11,16 +11,16 @@ from types import SimpleNamespace
 import pytest
 
 from gpsl.consensus import metadata
-from gpsl.consensus.blob_store import BlobStore
+from gpsl.consensus.blobs.store import BlobStore
 from gpsl.consensus.disk_queue import DiskQueue
+from gpsl.consensus.recovery.stored_state import load_stored_state
 from gpsl.consensus.replica_set import ReplicaAddress, ReplicaSet
-from gpsl.consensus.stored_state import load_stored_state
 from gpsl.storage.blobs import find_blob, list_blobs, load_blob
 from gpsl.storage.packs import MAX_PACK_BLOBS, list_packs
-from tests.deterministic import planted_bugs
-from tests.deterministic.cluster import SMALL_LIMITS
-from tests.deterministic.file_system import SimulatedFileSystem
-from tests.deterministic.scenario import Scenario
+from tests.simulations.consensus import planted_bugs
+from tests.simulations.consensus.cluster import SMALL_LIMITS
+from tests.simulations.consensus.file_system import SimulatedFileSystem
+from tests.simulations.consensus.scenario import Scenario
 
 VERSION_1_DIRECTORY = Path(__file__).parent / "metadata_version_1"
 """Written by commit d3a1315: a single replica, killed with two entries after its checkpoint."""

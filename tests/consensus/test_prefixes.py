@@ -7,8 +7,8 @@ import pytest
 
 from gpsl.consensus.messages import BlobChunk
 from gpsl.storage.blobs import BLOB_DIRECTORY, load_blob
-from tests.deterministic.cluster import SMALL_LIMITS
-from tests.deterministic.scenario import Scenario
+from tests.simulations.consensus.cluster import SMALL_LIMITS
+from tests.simulations.consensus.scenario import Scenario
 
 PREFIX, OTHER_PREFIX, SUFFIX = (Random(seed).randbytes(size) for seed, size in enumerate((1000, 1000, 30)))
 

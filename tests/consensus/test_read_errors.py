@@ -10,8 +10,8 @@ from gpsl.storage.blobs import BLOB_DIRECTORY, load_blob
 from gpsl.storage.files import StorageError
 from gpsl.storage.packs import list_packs
 from tests.consensus.test_disk_faults import commit_states, find_blob_path, with_and_without_packs
-from tests.deterministic.cluster import SMALL_LIMITS
-from tests.deterministic.scenario import Scenario
+from tests.simulations.consensus.cluster import SMALL_LIMITS
+from tests.simulations.consensus.scenario import Scenario
 
 OUTAGE_DURATION = 30
 

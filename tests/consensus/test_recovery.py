@@ -4,9 +4,9 @@ import pytest
 
 from gpsl.consensus.interface import OverrideRecovery
 from gpsl.consensus.messages import Append, RecoveryRequest
-from tests.deterministic import planted_bugs
-from tests.deterministic.applications import BlobWorkload
-from tests.deterministic.scenario import Scenario
+from tests.simulations.consensus import planted_bugs
+from tests.simulations.consensus.applications import BlobWorkload
+from tests.simulations.consensus.scenario import Scenario
 
 
 def run_wiped_and_lagging_replicas():

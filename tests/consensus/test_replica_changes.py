@@ -7,9 +7,9 @@ from gpsl.consensus.messages import Append, RepairReply, RepairRequest, VoteRequ
 from gpsl.consensus.replica_set import ReplicaAddress
 from gpsl.errors import ConfigurationError
 from tests.consensus.replica_sets import build_addresses, build_set, complete_change
-from tests.deterministic import planted_bugs
-from tests.deterministic.checker import SafetyViolation
-from tests.deterministic.scenario import Scenario
+from tests.simulations.consensus import planted_bugs
+from tests.simulations.consensus.checker import SafetyViolation
+from tests.simulations.consensus.scenario import Scenario
 
 
 class ChangingScenario(Scenario):

@@ -20,7 +20,7 @@ from gpsl.ledger import commands
 from gpsl.storage.files import LocalFileSystem
 from tests.cli.harness import Deployment, run_gpsl
 from tests.consensus.replica_sets import complete_change
-from tests.deterministic.cluster import locate_record
+from tests.simulations.consensus.cluster import locate_record
 
 
 class StateDirectory:

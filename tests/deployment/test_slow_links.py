@@ -11,11 +11,11 @@ from gpsl.consensus.replica_set import ReplicaAddress
 from gpsl.deployment.bundle import load_bundle
 from gpsl.deployment.operator import Operator
 from gpsl.deployment.provision import provision_cluster
-from gpsl.gateway.core import Gateway
-from gpsl.gateway.process import _accept_connection
 from gpsl.ledger.replica_files import ReplicaFiles
-from gpsl.protocol import gateway_messages as local
 from gpsl.protocol import operator_messages as api
+from gpsl.replica.gateway.core import Gateway
+from gpsl.replica.gateway.process import _accept_connection
+from gpsl.replica.messages import gateway_messages as local
 from gpsl.settings import RunSettings
 from gpsl.storage.blobs import get_blob_path
 from gpsl.transport.bandwidth import BandwidthLimiter

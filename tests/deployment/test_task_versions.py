@@ -7,7 +7,7 @@ from unittest import mock
 import pytest
 
 from tests.cli.harness import Deployment, run_gpsl, wait_until
-from tests.training.task_files import generate_project, install_files, reformat_source, write_files
+from tests.model.task_files import generate_project, install_files, reformat_source, write_files
 
 TASK_NAME = "clinic_task:ClinicTask"
 TASK_SOURCE = """

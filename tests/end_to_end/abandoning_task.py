@@ -3,8 +3,8 @@
 import numpy as np
 from torch.utils.data import Subset
 
+from gpsl.replica.trainer.engine import TrainingEngine
 from gpsl.settings import WindowSchedule
-from gpsl.trainer.engine import TrainingEngine
 from tests.training.tasks import ConfigurableTask
 
 TASK_NAME = "tests.end_to_end.abandoning_task:AbandoningTask"

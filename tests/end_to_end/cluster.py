@@ -14,8 +14,8 @@ import uvloop
 
 from gpsl.audit.result import AuditResult
 from gpsl.audit.run import audit_entries, format_audit
+from gpsl.client.connection.runner import ClientConfig, ClientRunner, ComputeResources
 from gpsl.client.records import merge_revisions, read_sample_records
-from gpsl.client.runner import ClientConfig, ClientRunner, ComputeResources
 from gpsl.ledger import commands
 from gpsl.model.export import read_state_dicts
 from gpsl.model.task import ClientContext, prefix_state_dicts

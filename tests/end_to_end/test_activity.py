@@ -5,7 +5,7 @@ from datetime import UTC, datetime
 import torch
 
 import gpsl
-from gpsl.audit.report import render_report
+from gpsl.audit.report.page import render_report
 from gpsl.audit.run import audit_entries, format_audit
 from gpsl.cli.status import format_status
 from gpsl.ledger import commands

@@ -4,10 +4,10 @@ import time
 
 import pytest
 
-from gpsl.coordinator.continuation import compute_return_horizon
 from gpsl.ledger import commands
 from gpsl.ledger.run_state import RunState
 from gpsl.protocol import operator_messages as api
+from gpsl.replica.coordinator.operator.continuation import compute_return_horizon
 from gpsl.settings import RunSettings, TrainingSettings
 from tests.end_to_end.cluster import BATCH_SIZE, SAMPLE_COUNTS, Cluster
 from tests.end_to_end.command import Simulation

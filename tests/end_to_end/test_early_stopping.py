@@ -2,8 +2,8 @@
 
 import pytest
 
-from gpsl.coordinator.evaluation import DISCONNECTED_TIMEOUT_S
 from gpsl.ledger.commands import RecordEvaluation
+from gpsl.replica.coordinator.evaluation import DISCONNECTED_TIMEOUT_S
 from tests.end_to_end.cluster import Cluster, assert_same_result
 
 TASK = {"sample_counts": [2000] * 5 + [1], "learning_rate": 0.02}

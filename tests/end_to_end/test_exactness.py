@@ -12,8 +12,8 @@ from gpsl.audit.run import audit_entries
 from gpsl.ledger import commands
 from gpsl.ledger.state import ClusterState
 from gpsl.model.export import export_weights
-from gpsl.model.state_codec import Snapshot
-from gpsl.trainer.halves import SplitModel
+from gpsl.model.state.codec import Snapshot
+from gpsl.replica.trainer.state.halves import SplitModel
 from tests.cli.harness import run_gpsl
 from tests.compatibility.test_released_data import DIRECTORY
 from tests.end_to_end.command import Simulation

@@ -6,8 +6,8 @@ import msgspec
 import numpy as np
 import pytest
 
-from gpsl.client.engine import ClientEngine
-from gpsl.client.runner import Dialer
+from gpsl.client.connection.runner import Dialer
+from gpsl.client.passes.engine import ClientEngine
 from gpsl.protocol import client_messages as wire
 from gpsl.transport.connection import Connection
 from gpsl.transport.framing import HEADER, encode_frames

@@ -4,7 +4,7 @@ import contextlib
 
 import pytest
 
-from gpsl.client.protocol import ClientProtocol
+from gpsl.client.connection.protocol import ClientProtocol
 from gpsl.ledger import commands
 from gpsl.protocol import client_messages as wire
 from gpsl.protocol import operator_messages as api

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from gpsl.client.engine import ClientEngine
+from gpsl.client.passes.engine import ClientEngine
 from gpsl.ledger import commands
 from gpsl.protocol import client_messages as wire
 from gpsl.protocol.masking import GradientMasker

@@ -16,7 +16,7 @@ from tests.training.reference import (
 from tests.training.tasks import TRAINER_METHOD_NAMES, VARIANTS, build_task
 
 WIRE_VARIANTS = ("cnn", "frozen_client", "parameterless_client", "sparse_embedding", "dict_inputs")
-"""These differ in their messages. tests/training/test_trainer.py trains every variant without a cluster."""
+"""These differ in their messages. test_trainer.py trains every variant without a cluster."""
 
 
 def list_rows(batches):

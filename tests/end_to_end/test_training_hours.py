@@ -11,7 +11,7 @@ DEPARTURE_TIMEOUT_S = 3
 
 @pytest.mark.slow
 def test_run_waits_for_its_hours_without_timeouts_and_keeps_its_result(cluster):
-    """tests/cluster_simulation/test_liveness.py covers hours that end in the middle of a window."""
+    """tests/simulations/cluster/test_liveness.py covers hours that end in the middle of a window."""
     expected = cluster.train({"is_random": True})
     end = datetime.now(UTC).replace(microsecond=0)
     start = end + timedelta(seconds=4 * DEPARTURE_TIMEOUT_S)

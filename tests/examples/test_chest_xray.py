@@ -16,10 +16,10 @@ from gpsl.errors import GpslError
 from gpsl.model.dataset_split import find_sample_groups
 from gpsl.model.export import export_weights
 from gpsl.model.loading import build_client_model, build_server_model, load_task
-from gpsl.model.state_codec import Snapshot
+from gpsl.model.state.codec import Snapshot
+from gpsl.replica.trainer.state.halves import SplitModel
 from gpsl.settings import load_toml
 from gpsl.simulation.workload import Workload
-from gpsl.trainer.halves import SplitModel
 
 REPOSITORY_ROOT = Path(__file__).parents[2]
 EXAMPLE_DIR = REPOSITORY_ROOT / "examples" / "chest_xray"

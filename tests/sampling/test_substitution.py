@@ -10,7 +10,7 @@ import numpy as np
 import pytest
 from scipy import stats
 
-from gpsl.coordinator import readmission
+from gpsl.replica.coordinator.membership import readmission
 from gpsl.sampling import EpochSchedule, deferral, returns, substitution
 from gpsl.sampling import schedule as rules
 from gpsl.sampling.draws import SLOT_DTYPE

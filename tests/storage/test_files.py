@@ -9,7 +9,7 @@ from gpsl.storage.blobs import BlobError, get_blob_path, read_blob, store_blob, 
 from gpsl.storage.files import LocalFileSystem, StorageError, replace_file, write_file_atomically
 from gpsl.storage.packs import get_pack_path
 from gpsl.storage.records import encode_record
-from tests.deterministic.file_system import SimulatedCrash, SimulatedFileSystem
+from tests.simulations.consensus.file_system import SimulatedCrash, SimulatedFileSystem
 
 
 def test_an_atomic_write_replaces_longer_content_and_leaves_no_other_file(tmp_path):

@@ -3,12 +3,12 @@ from random import Random
 
 import pytest
 
+from gpsl.consensus.recovery.stored_state import load_stored_state
 from gpsl.consensus.replica_set import ReplicaAddress, ReplicaSet
-from gpsl.consensus.stored_state import load_stored_state
 from gpsl.storage.blobs import BLOB_DIRECTORY, BlobError, load_blob
 from gpsl.storage.files import WRITEBACK_BYTES, LocalFileSystem
 from gpsl.storage.staged_blob import StagedBlob
-from tests.deterministic.file_system import SimulatedFileSystem
+from tests.simulations.consensus.file_system import SimulatedFileSystem
 
 CHUNKS = [b"a" * 100, b"b" * 100, b"c" * 100]
 CONTENT = b"".join(CHUNKS)

@@ -10,10 +10,10 @@ import gpsl
 from gpsl.errors import TaskError
 from gpsl.model.loading import load_task
 from gpsl.settings import PipelineSettings
+from tests.replica.trainer.test_trainer import BATCH_SIZE, SplitRun, discard_speculative_window, fail_over
 from tests.training.reference import assert_weights_close, train_unsplit
 from tests.training.tasks import CLASSES, CUT, ConfigurableTask
 from tests.training.test_late_changes import CountingTask, assert_same_weights, build_run
-from tests.training.test_trainer import BATCH_SIZE, SplitRun, discard_speculative_window, fail_over
 
 pytestmark = pytest.mark.filterwarnings("ignore:Detected call of")
 

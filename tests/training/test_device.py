@@ -13,20 +13,20 @@ import torch
 from torch import nn
 from torch.utils._pytree import tree_map_only
 
-from gpsl.client.engine import ClientEngine
+from gpsl.client.passes.engine import ClientEngine
 from gpsl.model.loading import select_device
 from gpsl.settings import PipelineSettings
 from tests.cli.harness import REPOSITORY_ROOT, Deployment
 from tests.cli.image_task import write_clinic
-from tests.training.reference import assert_weights_close, train_unsplit
-from tests.training.tasks import CLASSES, CUT, OPTIMIZERS, VARIANTS, Variant, build_task
-from tests.training.test_trainer import (
+from tests.replica.trainer.test_trainer import (
     WINDOW_LENGTHS,
     SplitRun,
     TrainerFailedError,
     discard_speculative_window,
     fail_over,
 )
+from tests.training.reference import assert_weights_close, train_unsplit
+from tests.training.tasks import CLASSES, CUT, OPTIMIZERS, VARIANTS, Variant, build_task
 
 DEVICE = str(torch.accelerator.current_accelerator())
 pytestmark = [

@@ -8,14 +8,21 @@ import numpy as np
 import pytest
 import torch
 
-from gpsl.client.engine import ClientEngine
-from gpsl.model.state_codec import Snapshot, decode_state
-from gpsl.protocol import trainer_messages as messages
+from gpsl.client.passes.engine import ClientEngine
+from gpsl.model.state.codec import Snapshot, decode_state
+from gpsl.replica.messages import trainer_messages as messages
+from gpsl.replica.trainer.build import describe_task_code
 from gpsl.settings import PipelineSettings, RateChange, RunSettings, TrainingSettings
-from gpsl.trainer.build import describe_task_code
+from tests.replica.trainer.test_trainer import (
+    CPU,
+    DIGEST,
+    STEP_COUNT,
+    SplitRun,
+    TrainerFailedError,
+    fail_over,
+)
 from tests.training.reference import assert_weights_close
 from tests.training.tasks import ConfigurableTask
-from tests.training.test_trainer import CPU, DIGEST, STEP_COUNT, SplitRun, TrainerFailedError, fail_over
 
 pytestmark = pytest.mark.filterwarnings("ignore:Detected call of")
 

@@ -11,14 +11,14 @@ import torch
 from torch import nn
 
 import gpsl
-from gpsl.client.engine import ClientEngine
+from gpsl.client.passes.engine import ClientEngine
 from gpsl.errors import TaskError
+from gpsl.replica.trainer.cpu.operator_tape import OperatorTape
+from gpsl.replica.trainer.cpu.state_guard import CaptureError
+from gpsl.replica.trainer.optimizers.checks import check_optimizer
 from gpsl.settings import RunSettings, TrainingSettings
-from gpsl.trainer.cpu.operator_tape import OperatorTape
-from gpsl.trainer.cpu.state_guard import CaptureError
-from gpsl.trainer.optimizers import check_optimizer
+from tests.replica.trainer.test_trainer import CPU, SplitRun, TrainerFailedError
 from tests.training.tasks import CLASSES, CUT, FEATURES, ConfigurableTask
-from tests.training.test_trainer import CPU, SplitRun, TrainerFailedError
 
 INPUTS = torch.randn(3, FEATURES, generator=torch.Generator().manual_seed(0))
 HOOKS = {

@@ -5,11 +5,11 @@ import pytest
 import torch
 
 from gpsl.model.tensors import encode_tensor
-from gpsl.protocol import trainer_messages as messages
 from gpsl.protocol.fixed_point import GradientFormat, encode_sum
+from gpsl.replica.messages import trainer_messages as messages
 from gpsl.settings import PipelineSettings
+from tests.replica.trainer.test_trainer import SplitRun, TrainerFailedError
 from tests.training.tasks import ConfigurableTask
-from tests.training.test_trainer import SplitRun, TrainerFailedError
 
 TRIAL = PipelineSettings(6, 2, is_automatic=True, client_update="integrated", trial=True, round_factor=1)
 

@@ -6,11 +6,13 @@ from pathlib import Path
 
 import numpy as np
 
-from gpsl.audit.chain_check import ChainCheck
-from gpsl.audit.client_evidence import EvidenceReader
-from gpsl.audit.history import History, extract_run
+from gpsl.audit.checks.chain_check import ChainCheck
+from gpsl.audit.checks.client_evidence import EvidenceReader
+from gpsl.audit.checks.sample_check import SampleCheck
+from gpsl.audit.checks.sampling_check import FALSE_REJECTION_PROBABILITY, check_sampling
 from gpsl.audit.ledger_file import read_ledger
-from gpsl.audit.replay import replay_run
+from gpsl.audit.replay.history import History, extract_run
+from gpsl.audit.replay.run_replay import replay_run
 from gpsl.audit.result import (
     MAX_DETAILS,
     AuditResult,
@@ -20,8 +22,6 @@ from gpsl.audit.result import (
     Promise,
     format_names,
 )
-from gpsl.audit.sample_check import SampleCheck
-from gpsl.audit.sampling_check import FALSE_REJECTION_PROBABILITY, check_sampling
 from gpsl.consensus.interface import Entry
 from gpsl.deciles import DECILE_COUNT
 from gpsl.ledger.epoch_loss import EpochLoss

@@ -11,9 +11,9 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
-from gpsl.audit.epoch_replay import UINT32
+from gpsl.audit.replay.epoch_replay import UINT32
+from gpsl.client.datasets.sample_list import is_digest_of_ids, read_sample_ids
 from gpsl.client.records import CHAIN_FILE_NAME, merge_revisions, read_sample_records, read_withdrawals
-from gpsl.client.sample_list import is_digest_of_ids, read_sample_ids
 from gpsl.errors import GpslError
 from gpsl.ledger.chain import ChainFile, Link, count_valid_links, decode_links
 from gpsl.storage.records import RECORD_HEADER, iterate_records

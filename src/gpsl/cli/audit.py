@@ -10,7 +10,7 @@ from gpsl.cli.common import load_operator, resolve_output_file
 from gpsl.errors import ConfigurationError, GpslError
 
 if TYPE_CHECKING:
-    from gpsl.audit.history import History
+    from gpsl.audit.replay.history import History
     from gpsl.audit.result import AuditResult
 
 DirectoryArgument = Annotated[
@@ -45,8 +45,8 @@ def run_audit(
                 "--sample-id and --state-dir go together, without DIR, --bundle or --run-id"
             )
         from gpsl.audit.sample_lookup import find_sample_uses, format_lookup
+        from gpsl.client.datasets.sample_list import SAMPLE_LISTS_DIRECTORY_NAME
         from gpsl.client.records import RECORDS_DIRECTORY_NAME
-        from gpsl.client.sample_list import SAMPLE_LISTS_DIRECTORY_NAME
 
         lookup = find_sample_uses(
             sample_id, state_dir / SAMPLE_LISTS_DIRECTORY_NAME, records or state_dir / RECORDS_DIRECTORY_NAME
@@ -74,8 +74,8 @@ def write_report(
     ] = None,
 ) -> None:
     """Audit a run and write one self-contained HTML page."""
-    from gpsl.audit.report import render_report
-    from gpsl.audit.tensorboard import write_event_files
+    from gpsl.audit.report.page import render_report
+    from gpsl.audit.report.tensorboard import write_event_files
     from gpsl.storage.files import write_file_atomically
 
     output = output or (directory or Path()) / "report.html"
@@ -98,7 +98,7 @@ def write_report(
 def _audit_source(
     directory: Path | None, bundle: Path | None, records: Path | None, run_id: str | None
 ) -> tuple["AuditResult", "History"]:
-    from gpsl.audit.chain_check import measure_chain_sizes
+    from gpsl.audit.checks.chain_check import measure_chain_sizes
     from gpsl.audit.ledger_file import read_ledger
     from gpsl.audit.run import audit_entries
 

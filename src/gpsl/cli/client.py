@@ -77,9 +77,9 @@ def run_client(
         _check_client(bundle, _load_check_settings(bundle, config, task), data_dir, device)
         return
 
+    from gpsl.client.connection.runner import ClientConfig
     from gpsl.client.daemon import ProcessContext, leave_run, serve_client
     from gpsl.client.records import RECORDS_DIRECTORY_NAME
-    from gpsl.client.runner import ClientConfig
     from gpsl.logs import configure_logging
     from gpsl.model.loading import import_task_class, select_device
     from gpsl.model.task import ClientContext
@@ -123,9 +123,9 @@ def _load_check_settings(bundle: "Bundle", config: Path | None, task: str | None
 
 def _check_client(bundle: "Bundle", settings: "RunSettings", data_dir: Path | None, device: str) -> None:
     from gpsl.client.check import DatasetScan, check_connections
-    from gpsl.client.dataset_source import DatasetSource
-    from gpsl.client.engine import ClientEngine
-    from gpsl.client.split_listing import list_split
+    from gpsl.client.datasets.dataset_source import DatasetSource
+    from gpsl.client.passes.engine import ClientEngine
+    from gpsl.client.validation.split_listing import list_split
     from gpsl.data.pixel_digests import PixelCollector
     from gpsl.model.loading import convert_task_errors, select_device
     from gpsl.model.task import ClientContext

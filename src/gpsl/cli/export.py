@@ -74,9 +74,9 @@ def run_export(
 
 
 def _check_task_code(task_name: str, state: memoryview, step: int) -> None:
-    from gpsl.model.state_codec import decode_state
+    from gpsl.model.state.codec import decode_state
     from gpsl.model.task_modules import TASK_MODULES
-    from gpsl.trainer.built_values import read_built_values
+    from gpsl.replica.trainer.state.built_values import read_built_values
 
     code, stored_digest = TASK_MODULES.get_code(task_name), read_built_values(decode_state(state)).code_digest
     if not code.has_digest(stored_digest):

@@ -70,7 +70,7 @@ def fetch_evaluations(
 
     `is_single_code` omits those before the last change of the Task's code that an evaluation has followed.
     """
-    from gpsl.audit.history import extract_run
+    from gpsl.audit.replay.history import extract_run
     from gpsl.audit.result import Findings
     from gpsl.ledger.commands import RecordBuild, RecordEvaluation
     from gpsl.processes import run_event_loop

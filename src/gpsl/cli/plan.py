@@ -10,7 +10,7 @@ import typer
 from gpsl.cli.common import JsonOption, OverridesOption, print_json, print_lines
 
 if TYPE_CHECKING:
-    from gpsl.tuning.inputs import PlanInputs
+    from gpsl.planning.inputs import PlanInputs
 
 SLOW_STEP_S = 0.1
 DEFAULT_LEADER_MBIT_S = 10_000
@@ -70,8 +70,8 @@ def run_plan(
     from msgspec.structs import asdict
 
     from gpsl.cli.plan_report import format_plan
-    from gpsl.tuning.plan import PlanRequest, build_plan
-    from gpsl.tuning.workers import WorkerPool
+    from gpsl.planning.plan import PlanRequest, build_plan
+    from gpsl.planning.workers import WorkerPool
 
     step_s = step_ms and step_ms / 1000
     calibrates = (
@@ -117,7 +117,7 @@ def load_inputs(
     overrides: list[str] | None,
     data_dir: Path | None,
 ) -> "PlanInputs":
-    from gpsl.tuning.inputs import load_plan_inputs
+    from gpsl.planning.inputs import load_plan_inputs
 
     inputs = load_plan_inputs(path, clients, population, overrides or [], data_dir)
     network = inputs.workload.network

@@ -7,12 +7,12 @@ from pathlib import Path
 from rich.filesize import decimal as format_bytes
 
 from gpsl.cli.common import format_table
+from gpsl.planning.exposure import Exposure
+from gpsl.planning.link_upgrades import UPGRADE_FACTOR
+from gpsl.planning.plan import Plan
+from gpsl.planning.privacy_statement import format_share
+from gpsl.planning.reconstruction import MIN_CONCLUSIVE_SHARE
 from gpsl.simulation.workload import Workload
-from gpsl.tuning.exposure import Exposure
-from gpsl.tuning.link_upgrades import UPGRADE_FACTOR
-from gpsl.tuning.plan import Plan
-from gpsl.tuning.privacy_statement import format_share
-from gpsl.tuning.reconstruction import MIN_CONCLUSIVE_SHARE
 
 PARAGRAPH_WIDTH = 100
 

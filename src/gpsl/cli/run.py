@@ -246,8 +246,8 @@ def _check_task(settings: "RunSettings", weights: bytes | None, weights_path: Pa
     import torch
 
     from gpsl.model.loading import convert_task_errors, import_task_class, load_task
+    from gpsl.replica.trainer.state.halves import SplitModel
     from gpsl.settings import PipelineSettings
-    from gpsl.trainer.halves import SplitModel
 
     try:
         import_task_class(settings.training.task)

@@ -13,10 +13,10 @@ from gpsl.cli import plan
 from gpsl.cli.common import JsonOption, OverridesOption, print_json, print_lines
 
 if TYPE_CHECKING:
+    from gpsl.planning.search import Verdict
+    from gpsl.planning.tune import TuneCost
+    from gpsl.planning.workers import WorkerPool
     from gpsl.schedule.windows import RunLength
-    from gpsl.tuning.search import Verdict
-    from gpsl.tuning.tune import TuneCost
-    from gpsl.tuning.workers import WorkerPool
 
 PROGRESS_INTERVAL_S = 10.0
 MAX_PROGRESS_INTERVAL_S = 300.0
@@ -43,11 +43,11 @@ def run_tune(
     as_json: JsonOption = False,
 ) -> None:
     """Compare faster schedules with exact training, and print the fastest that passes."""
+    from gpsl.planning.costs import CostRequest
+    from gpsl.planning.search import parse_metric_goal
+    from gpsl.planning.tune import has_delays, measure_tune_cost, tune_schedule
+    from gpsl.planning.workers import WorkerPool
     from gpsl.processes import count_usable_cores
-    from gpsl.tuning.costs import CostRequest
-    from gpsl.tuning.search import parse_metric_goal
-    from gpsl.tuning.tune import has_delays, measure_tune_cost, tune_schedule
-    from gpsl.tuning.workers import WorkerPool
 
     goals = list(map(parse_metric_goal, metrics or []))
     workload, _, directories = plan.load_inputs(path, clients, population, overrides, data_dir)

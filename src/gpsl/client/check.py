@@ -9,12 +9,12 @@ from typing import Any, NamedTuple
 
 from torch.utils.data import Dataset
 
-from gpsl.client.engine import ClientEngine
-from gpsl.client.runner import Dialer
-from gpsl.client.sample_keys import describe_row
-from gpsl.client.sample_list import SampleList
-from gpsl.client.sample_loader import SampleLoader
-from gpsl.client.split_listing import SplitListing
+from gpsl.client.connection.runner import Dialer
+from gpsl.client.datasets.sample_keys import describe_row
+from gpsl.client.datasets.sample_list import SampleList
+from gpsl.client.datasets.sample_loader import SampleLoader
+from gpsl.client.passes.engine import ClientEngine
+from gpsl.client.validation.split_listing import SplitListing
 from gpsl.consensus.replica_set import ReplicaSet, select_latest_set
 from gpsl.data.pixel_digests import ImageSize, PixelCollector
 from gpsl.deployment.bundle import Bundle

@@ -15,10 +15,10 @@ from typing import NamedTuple
 
 import torch
 
-from gpsl.client.protocol import ClientProtocol, Worker
+from gpsl.client.connection.protocol import ClientProtocol, Worker
+from gpsl.client.connection.runner import ClientConfig, ClientRunner, ComputeResources, Dialer
 from gpsl.client.records import read_client_names
 from gpsl.client.restart import STOP_SIGNALS, RestartState, restart_process
-from gpsl.client.runner import ClientConfig, ClientRunner, ComputeResources, Dialer
 from gpsl.client.task_scope import call_task_code
 from gpsl.errors import ConfigurationError, GpslError, TaskError
 from gpsl.heap import retain_freed_memory

@@ -2,10 +2,10 @@
 
 import contextlib
 
-from gpsl.client.dataset_source import DatasetSource
-from gpsl.client.engine import ClientEngine
-from gpsl.client.row_reader import RowReader
-from gpsl.client.sample_search import compute_fingerprints, draw_rows
+from gpsl.client.datasets.dataset_source import DatasetSource
+from gpsl.client.datasets.row_reader import RowReader
+from gpsl.client.datasets.sample_search import compute_fingerprints, draw_rows
+from gpsl.client.passes.engine import ClientEngine
 from gpsl.errors import DataError
 from gpsl.ledger.commands import Allocation
 

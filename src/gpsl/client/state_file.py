@@ -6,7 +6,7 @@ from typing import Generic, TypeVar
 
 import msgspec
 
-from gpsl.client.sample_errors import describe_kind
+from gpsl.client.datasets.sample_errors import describe_kind
 from gpsl.errors import DataError, TaskError
 from gpsl.storage.files import create_directory, write_file_atomically
 

@@ -9,9 +9,14 @@ from typing import Any
 import numpy as np
 import torch
 
-from gpsl.client.boundary_samples import BorrowedSamples
-from gpsl.client.byte_parts import join_parts, take_bytes
-from gpsl.client.chunks import (
+from gpsl.client.connection.protocol import WindowJob
+from gpsl.client.datasets.boundary_samples import BorrowedSamples
+from gpsl.client.datasets.dataset_source import DatasetSource
+from gpsl.client.datasets.inventory import InventoryTaker
+from gpsl.client.datasets.open_epochs import OpenEpochs
+from gpsl.client.datasets.unreadable_samples import discard_failed_datasets, report_unreadable_samples
+from gpsl.client.passes.byte_parts import join_parts, take_bytes
+from gpsl.client.passes.chunks import (
     Chunk,
     InputOutlierError,
     UnreadableChunkError,
@@ -20,12 +25,9 @@ from gpsl.client.chunks import (
     preload_tail,
     split_request,
 )
-from gpsl.client.dataset_source import DatasetSource
-from gpsl.client.engine import ClientEngine
-from gpsl.client.inventory import InventoryTaker
-from gpsl.client.open_epochs import OpenEpochs
-from gpsl.client.protocol import WindowJob
-from gpsl.client.read_ahead import ReadAhead
+from gpsl.client.passes.engine import ClientEngine
+from gpsl.client.passes.read_ahead import ReadAhead
+from gpsl.client.passes.sealed_labels import SealedLabels
 from gpsl.client.records import (
     CHAIN_FILE_NAME,
     MAX_RECORDED_LABEL_BYTES,
@@ -35,10 +37,8 @@ from gpsl.client.records import (
     write_previous_run_id,
     write_withdrawal,
 )
-from gpsl.client.sealed_labels import SealedLabels
-from gpsl.client.split_store import SplitStore
-from gpsl.client.unreadable_samples import discard_failed_datasets, report_unreadable_samples
-from gpsl.client.validation_pass import ValidationPass
+from gpsl.client.validation.split_store import SplitStore
+from gpsl.client.validation.validation_pass import ValidationPass
 from gpsl.data.pixel_digests import ImageSize
 from gpsl.errors import DataError
 from gpsl.ledger.chain import ChainFile
@@ -56,7 +56,7 @@ _ForwardOutcome = wire.ForwardReply | wire.UnreadableSamples | wire.InputOutlier
 
 
 class ClientWorker:
-    """Implements `gpsl.client.protocol.Worker`."""
+    """Implements `gpsl.client.connection.protocol.Worker`."""
 
     def __init__(
         self,

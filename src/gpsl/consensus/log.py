@@ -13,15 +13,15 @@ from bisect import bisect_right
 from collections.abc import Iterable
 from functools import partial
 
-from gpsl.consensus.blob_store import BlobStore
+from gpsl.consensus.blobs.store import BlobStore
 from gpsl.consensus.disk_queue import Callback, DiskQueue
 from gpsl.consensus.environment import Limits
 from gpsl.consensus.interface import Entry, TermId
 from gpsl.consensus.log_segments import LOG_DIRECTORY, CorruptLogError, scan_log
 from gpsl.consensus.messages import LogPosition
 from gpsl.consensus.metadata import LogSummary, store_metadata
+from gpsl.consensus.recovery.stored_state import StoredState
 from gpsl.consensus.replica_set import ReplicaSet
-from gpsl.consensus.stored_state import StoredState
 from gpsl.storage.files import FileSystem, StorageError
 
 logger = logging.getLogger(__name__)

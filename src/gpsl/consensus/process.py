@@ -22,10 +22,10 @@ from gpsl.consensus.environment import Limits
 from gpsl.consensus.interface import ApplicationMessage, ConsensusOutput
 from gpsl.consensus.log_segments import LOG_DIRECTORY
 from gpsl.consensus.network import PeerNetwork
+from gpsl.consensus.recovery.startup import Startup
+from gpsl.consensus.recovery.stored_state import StoredState
 from gpsl.consensus.replica import Replica
 from gpsl.consensus.replica_set import ReplicaSet
-from gpsl.consensus.startup import Startup
-from gpsl.consensus.stored_state import StoredState
 from gpsl.heap import share_heap_among_threads
 from gpsl.processes import read_cpu_time
 from gpsl.storage.blobs import BLOB_DIRECTORY

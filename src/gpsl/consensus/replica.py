@@ -8,7 +8,7 @@ import logging
 from functools import partial
 from random import Random
 
-from gpsl.consensus.content_check import ContentCheck
+from gpsl.consensus.blobs.transfer import BlobReceiver, Outbox
 from gpsl.consensus.disk_queue import DiskQueue
 from gpsl.consensus.environment import Application, Clock, Limits, Network, PeriodicTimer
 from gpsl.consensus.interface import (
@@ -32,7 +32,6 @@ from gpsl.consensus.interface import (
     VerifyBlob,
     VerifyEntry,
 )
-from gpsl.consensus.leader import Leader
 from gpsl.consensus.log import ReplicatedLog
 from gpsl.consensus.messages import (
     ApplicationPayload,
@@ -47,12 +46,13 @@ from gpsl.consensus.messages import (
     RepairRequest,
 )
 from gpsl.consensus.metadata import store_metadata
-from gpsl.consensus.raft import Raft
-from gpsl.consensus.recovery import DIVERGENCE_PROBLEM
-from gpsl.consensus.repair import RepairServer
+from gpsl.consensus.raft.leader import Leader
+from gpsl.consensus.raft.node import Raft
+from gpsl.consensus.recovery.content_check import ContentCheck
+from gpsl.consensus.recovery.poll import DIVERGENCE_PROBLEM
+from gpsl.consensus.recovery.repair import RepairServer
+from gpsl.consensus.recovery.stored_state import StoredState
 from gpsl.consensus.replica_set import ReplicaSet
-from gpsl.consensus.stored_state import StoredState
-from gpsl.consensus.transfer import BlobReceiver, Outbox
 from gpsl.errors import GpslError
 from gpsl.storage.files import FileSystem, StorageError
 from gpsl.transport.silence import ProcessWatchdog, SilenceTimer

@@ -12,7 +12,7 @@ from pathlib import Path
 from gpsl.consensus.interface import Entry
 from gpsl.consensus.log_segments import LOG_DIRECTORY, read_entries
 from gpsl.consensus.metadata import LogSummary, read_metadata
-from gpsl.consensus.stored_state import read_recoverable_entries
+from gpsl.consensus.recovery.stored_state import read_recoverable_entries
 from gpsl.deployment.bundle import Bundle, BundleFile, ClientRegistration
 from gpsl.deployment.provision import update_operator_bundle
 from gpsl.errors import ConfigurationError, GpslError

@@ -44,7 +44,7 @@ class Allocation(msgspec.Struct, frozen=True, array_like=True):
     excluded: tuple[int, ...] = ()
     """Indices in the sample list that the head must avoid: the previous epoch's tail, and unreadable ones."""
     content_probes: bytes = b""
-    """Identifies the data behind the list; see `gpsl.client.content_probes`."""
+    """Identifies the data behind the list; see `gpsl.client.datasets.content_probes`."""
     max_input_magnitude: float | None = None
     """The client holds back a window with a larger input value."""
     max_label_magnitude: float | None = None
@@ -198,7 +198,7 @@ class OpenEpoch(_Command, frozen=True, tag="OpenEpoch"):
     extended_total_steps: int | None = None
     """The horizon once the epoch has begun, if a client that enters takes the run beyond the current one."""
     split_summaries: dict[int, bytes] = {}
-    """By client; see `gpsl.client.split_summary`."""
+    """By client; see `gpsl.client.validation.split_summary`."""
 
 
 class ReopenEpoch(_Command, frozen=True, tag="ReopenEpoch"):

@@ -8,8 +8,8 @@ import safetensors.torch
 import torch
 
 from gpsl.model.loading import convert_task_errors
-from gpsl.model.state_codec import decode_state
-from gpsl.model.stored_aliases import replace_copies
+from gpsl.model.state.codec import decode_state
+from gpsl.model.state.stored_aliases import replace_copies
 from gpsl.model.task import Task, prefix_state_dicts
 from gpsl.storage.files import write_file_atomically
 

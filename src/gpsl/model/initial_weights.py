@@ -5,8 +5,8 @@ import torch
 
 from gpsl.errors import TaskError
 from gpsl.model.loading import convert_task_errors
-from gpsl.model.model_part import list_aliases
-from gpsl.model.module_state import load_state_dict
+from gpsl.model.splitting.model_part import list_aliases
+from gpsl.model.state.module_state import load_state_dict
 from gpsl.model.task import Task
 from gpsl.model.tensors import get_state_tensors
 

@@ -15,9 +15,9 @@ from gpsl.errors import ConfigurationError, GpslError, TaskError
 from gpsl.logs import escape_surrogates
 from gpsl.model.batch_norm import check_batch_independence
 from gpsl.model.determinism import describe_nondeterministic_kernel, require_deterministic_kernels
-from gpsl.model.model_part import list_aliases, list_model_parts
 from gpsl.model.private_generators import PrivateGenerators
 from gpsl.model.randomness import seed_generators
+from gpsl.model.splitting.model_part import list_aliases, list_model_parts
 from gpsl.model.task import Task
 from gpsl.model.task_modules import TASK_MODULES
 from gpsl.model.tensors import get_state_tensors

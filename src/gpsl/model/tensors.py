@@ -11,8 +11,8 @@ from torch.utils.dlpack import from_dlpack
 
 from gpsl.errors import TaskError
 from gpsl.ledger.layout import QUANTIZED_BITS, ElementType, RowType
-from gpsl.model.model_part import list_aliases
 from gpsl.model.quantization import dequantize_rows, quantize_rows
+from gpsl.model.splitting.model_part import list_aliases
 
 _ALIGNMENT_BYTES = 16
 _ELEMENT_TYPES: dict[torch.dtype, ElementType] = {

@@ -1,1 +1,1 @@
-"""The messages between clients, operators and the processes of a replica."""
+"""The messages of clients and operators, and the masking of weight gradients."""

@@ -132,7 +132,7 @@ class Inventory(Message):
     probe_magnitude: Annotated[float, Meta(ge=0, le=1e300)] = 0.0
     """The largest absolute input value behind `content_probes`."""
     split_summary: Annotated[bytes, Meta(max_length=1024)] = b""
-    """See `gpsl.client.split_summary`."""
+    """See `gpsl.client.validation.split_summary`."""
 
 
 class ActivationRows(Message):
@@ -287,7 +287,7 @@ class Announcement(Message):
 
 
 class RevocationUpdate(Message):
-    """The receiver stores it for every later `Hello`. See `gpsl.gateway.revocation_exchange`."""
+    """The receiver stores it for every later `Hello`. See `gpsl.replica.gateway.revocation_exchange`."""
 
     signed: SignedRevocations
 
@@ -471,7 +471,7 @@ GatewayMessage = (
 
 
 def needs_pacing(client_count: int, byte_count: int) -> bool:
-    """Return whether transfers of `byte_count` in all should go through `gpsl.gateway.pacing`."""
+    """Return whether transfers of `byte_count` in all should go through `gpsl.replica.gateway.pacing`."""
     return client_count >= MIN_PACED_CLIENTS and byte_count >= MIN_PACED_BYTES
 
 

@@ -1,1 +1,1 @@
-"""Starts and supervises a replica's processes, and serves its metrics."""
+"""A replica: its coordinator, gateways and trainer, and the process that supervises them."""

@@ -2,11 +2,11 @@
 
 from pathlib import Path
 
-from gpsl.coordinator.certificates import CertificateTracker
 from gpsl.deployment.bundle import read_bundle_file
 from gpsl.deployment.revocation_file import RevocationFile, read_revocations
 from gpsl.ledger.commands import Revocation
 from gpsl.protocol.signed_revocations import RevocationSigner
+from gpsl.replica.coordinator.membership.certificates import CertificateTracker
 from gpsl.transport.tls import Credentials
 
 

@@ -26,21 +26,24 @@ from gpsl.consensus.interface import ApplicationMessage, ConsensusOutput, Entry,
 from gpsl.consensus.log_segments import LOG_DIRECTORY, read_entries
 from gpsl.consensus.process import ConsensusConfig
 from gpsl.consensus.replica_set import ReplicaAddress, ReplicaSet
-from gpsl.coordinator.core import TICK_INTERVAL_S, Coordinator
 from gpsl.deployment.bundle import load_bundle
 from gpsl.errors import GpslError
-from gpsl.gateway.process import GatewayConfig
 from gpsl.ledger.replica_files import ReplicaFiles
 from gpsl.ledger.state import ClusterState
 from gpsl.processes import EXIT_HANDLER_TIMEOUT_S, Child, count_usable_cores, read_cpu_time, start_child
-from gpsl.protocol.gateway_messages import (
+from gpsl.replica.bundle_certificates import load_certificate_tracker
+from gpsl.replica.chain_writer import ChainWriter
+from gpsl.replica.coordinator.core import TICK_INTERVAL_S, Coordinator
+from gpsl.replica.gateway.process import GatewayConfig
+from gpsl.replica.gateway_count import count_gateways
+from gpsl.replica.messages.gateway_messages import (
     GatewayCommand,
     GatewayEvents,
     ObserveClients,
     ReplyToOperator,
     Roster,
 )
-from gpsl.protocol.trainer_messages import (
+from gpsl.replica.messages.trainer_messages import (
     AttemptEnded,
     EndAttempt,
     Prepare,
@@ -48,9 +51,6 @@ from gpsl.protocol.trainer_messages import (
     TrainerReply,
     TrainerRequest,
 )
-from gpsl.replica.bundle_certificates import load_certificate_tracker
-from gpsl.replica.chain_writer import ChainWriter
-from gpsl.replica.gateway_count import count_gateways
 from gpsl.storage.blobs import BLOB_DIRECTORY, read_blob
 from gpsl.storage.files import create_directory, lock_directory
 from gpsl.transport.arena import Arena
@@ -95,7 +95,7 @@ async def serve_replica(config: ReplicaConfig, parent_socket: socket.socket | No
 
 
 class _ReplicaProcess:
-    """Implements `gpsl.coordinator.environment.Environment`."""
+    """Implements `gpsl.replica.coordinator.environment.Environment`."""
 
     def __init__(self, config: ReplicaConfig, files: ReplicaFiles, stack: ExitStack) -> None:
         self._config = config
@@ -220,7 +220,7 @@ class _ReplicaProcess:
     def _start_trainer(self) -> None:
         self._trainer = self._start_child(
             "trainer",
-            "gpsl.trainer.process:serve_trainer",
+            "gpsl.replica.trainer.process:serve_trainer",
             TrainerConfig(self._config.device, str(self._files.consensus_directory), self._arena.descriptor),
             [self._arena.descriptor],
             TrainerReply,
@@ -260,7 +260,7 @@ class _ReplicaProcess:
                 )
                 connection = self._start_child(
                     f"gateway-{index}",
-                    "gpsl.gateway.process:serve_gateway",
+                    "gpsl.replica.gateway.process:serve_gateway",
                     gateway_config,
                     [*descriptors, arena],
                     GatewayEvents,

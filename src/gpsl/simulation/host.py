@@ -7,7 +7,7 @@ from pathlib import Path
 
 import msgspec
 
-from gpsl.client.runner import ClientConfig, ClientRunner, ComputeResources
+from gpsl.client.connection.runner import ClientConfig, ClientRunner, ComputeResources
 from gpsl.consensus.replica_set import ReplicaAddress, ReplicaSet
 from gpsl.errors import TaskError
 from gpsl.heap import retain_freed_memory

@@ -27,7 +27,7 @@ from gpsl.model.loading import (
     load_task,
     select_device,
 )
-from gpsl.model.model_part import ModelPart
+from gpsl.model.splitting.model_part import ModelPart
 from gpsl.processes import count_usable_cores, run_event_loop
 from gpsl.protocol import operator_messages as api
 from gpsl.settings import RunSettings

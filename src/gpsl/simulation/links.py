@@ -11,7 +11,7 @@ from typing import Any
 
 import msgspec
 
-from gpsl.client.runner import Dialer
+from gpsl.client.connection.runner import Dialer
 from gpsl.protocol.client_messages import DatasetLoaded, ForwardRequest
 from gpsl.simulation.stalls import LinkProfile
 from gpsl.transport.connection import Connection

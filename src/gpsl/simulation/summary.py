@@ -7,7 +7,7 @@ from typing import Any
 
 import msgspec
 
-from gpsl.audit.schedule_replay import ScheduleReplay, list_extension_steps
+from gpsl.audit.replay.schedule_replay import ScheduleReplay, list_extension_steps
 from gpsl.consensus.interface import Entry
 from gpsl.ledger import commands
 from gpsl.protocol.operator_messages import RunStatus

@@ -1,0 +1,1 @@
+"""Compares a run's history with the clients' records and with the hypergeometric distribution."""

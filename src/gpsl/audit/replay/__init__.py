@@ -1,0 +1,1 @@
+"""Derives a run's history from its ledger alone."""

@@ -1,0 +1,189 @@
+"""The history of one run as the ledger alone implies it.
+
+A row is one sample of one committed step. Rows are numbered across the run, so row r belongs to step
+r // B + 1. The rows of an epoch are consecutive.
+"""
+
+import dataclasses
+import functools
+import hashlib
+import itertools
+from collections.abc import Iterable
+from typing import NamedTuple
+
+import numpy as np
+
+from gpsl.audit.replay.deferred_steps import DeferredSteps
+from gpsl.audit.replay.epoch_replay import CLIENT_DTYPE, Array, EpochReplay
+from gpsl.audit.replay.schedule_replay import ScheduleReplay
+from gpsl.audit.result import Drop, Findings
+from gpsl.consensus.interface import Entry
+from gpsl.deciles import assign_size_deciles
+from gpsl.errors import GpslError
+from gpsl.ledger import commands
+from gpsl.ledger.commands import StartRun
+from gpsl.settings import RunSettings
+
+
+class LoggedCommand(NamedTuple):
+    log_index: int
+    term: int
+    time: float
+    digest: bytes
+    """The SHA-256 of the payload, for the commands that the chain covers."""
+    command: commands.Command
+
+
+class RunLog(NamedTuple):
+    start: commands.StartRun
+    client_names: list[str]
+    initial_clients: set[int]
+    """The clients with a valid certificate when the run started."""
+    commands: list[LoggedCommand]
+    successor: StartRun | None
+
+
+class Commit(NamedTuple):
+    completed_steps: int
+    """The number of steps up to the end of this window."""
+    term: int
+    time: float
+    window: commands.CommitWindow
+
+
+class Stratum(NamedTuple):
+    """Consecutive rows that are drawn from one pool: a head, or an epoch between membership changes."""
+
+    first_row: int
+    first_slot: int
+    """`first_row` plus the slots of unreadable samples before it."""
+    pool: Array
+
+
+@dataclasses.dataclass
+class History:
+    run_id: bytes
+    settings: RunSettings
+    client_names: list[str]
+    initialization: commands.InitializeRun | None = None
+    commits: list[Commit] = dataclasses.field(default_factory=list)
+    chain: bytearray = dataclasses.field(default_factory=bytearray)
+    """The recomputed links."""
+    row_clients: Array = dataclasses.field(default_factory=lambda: np.empty(0, CLIENT_DTYPE))
+    unreadable_slots: list[tuple[int, int]] = dataclasses.field(default_factory=list)
+    """For each tested slot without a row (`gpsl.audit.checks.strata`), the next row and its client."""
+    strata: list[Stratum] = dataclasses.field(default_factory=list)
+    censored_strata: list[int] = dataclasses.field(default_factory=list)
+    """The indices of those that end at the next slot of a removed client."""
+    epochs: list[EpochReplay] = dataclasses.field(default_factory=list)
+    drops: list[Drop] = dataclasses.field(default_factory=list)
+    deferrals: DeferredSteps = dataclasses.field(default_factory=DeferredSteps)
+    evaluations: list[commands.RecordEvaluation] = dataclasses.field(default_factory=list)
+    continuations: list[tuple[int, commands.ContinueRun]] = dataclasses.field(default_factory=list)
+    """Each with the steps that had committed. `settings` has the last one's limits."""
+    extension_steps: set[int] = dataclasses.field(default_factory=set)
+    withdrawals: dict[int, list[commands.Withdrawal]] = dataclasses.field(default_factory=dict)
+    """By client."""
+    skipped_backward_windows: set[int] = dataclasses.field(default_factory=set)
+    revisable_windows: set[int] = dataclasses.field(default_factory=set)
+    """Those that may have holes, and so several revisions in a client's records."""
+    builds: list[commands.RecordBuild] = dataclasses.field(default_factory=list)
+    activities: dict[int, commands.ClientActivity] = dataclasses.field(default_factory=dict)
+    is_finished: bool = False
+    is_stopped: bool = False
+    abandonment: commands.AbandonedRun | None = None
+    predecessor: commands.Predecessor | None = None
+
+    @property
+    def batch_size(self) -> int:
+        return self.settings.training.batch_size
+
+    @property
+    def step_count(self) -> int:
+        return self.commits[-1].completed_steps if self.commits else 0
+
+    @property
+    def is_exact(self) -> bool:
+        """The audit's own result for `RunState.is_exact`."""
+        if not (self.schedule and self.initialization and self.commits):
+            return True
+        is_synchronous = self.schedule.max_staleness_steps == self.schedule.client_training_fraction == 1
+        has_deferral = self.deferrals.count_steps(self.step_count)[0] > 0
+        return not has_deferral and (is_synchronous or self.initialization.gradient_bytes == 0)
+
+    @functools.cached_property
+    def schedule(self) -> ScheduleReplay | None:
+        windows = (commit.window for commit in self.commits)
+        replanned_steps = {step for step, command in self.continuations if command.replans_windows}
+        if self.initialization is None:
+            return None
+        return ScheduleReplay(
+            self.initialization, windows, replanned_steps, self.skipped_backward_windows, self.extension_steps
+        )
+
+    @functools.cached_property
+    def window_steps(self) -> Array:
+        """The completed steps before each committed window, and after the last."""
+        return np.array([0] + [commit.completed_steps for commit in self.commits])
+
+    @functools.cached_property
+    def client_sizes(self) -> Array:
+        """Each client's largest reported sample count."""
+        sizes = np.zeros(len(self.client_names), np.int64)
+        return functools.reduce(np.maximum, (epoch.holdings for epoch in self.epochs), sizes)
+
+    @functools.cached_property
+    def client_deciles(self) -> Array:
+        """Each client's size decile, from 0, or -1 for a client that never had a sample."""
+        return assign_size_deciles(self.client_sizes)
+
+
+def extract_run(entries: Iterable[Entry], run_id: str | None, findings: Findings) -> RunLog:
+    """Return the commands of the only run whose hexadecimal id starts with `run_id`, or of the last run."""
+    entries = iter(entries)
+    client_indices: dict[str, int] = {}
+    valid_clients: set[int] = set()
+    run: RunLog | None = None
+    previous = Entry(0, 0, b"")
+    for entry in entries:
+        if entry.index != previous.index + 1 or entry.term < previous.term:
+            findings.add_violation(
+                "P3",
+                f"ledger entry {entry.index} of term {entry.term} follows "
+                f"entry {previous.index} of term {previous.term}",
+            )
+        previous = entry
+        if not entry.payload:
+            continue
+        record = commands.decode_record(entry.payload)
+        match command := record.command:
+            case commands.RegisterClients():
+                for name, _ in command.certificates:
+                    valid_clients.add(client_indices.setdefault(name, len(client_indices)))
+            case commands.RevokeClient():
+                valid_clients.discard(command.client)
+            case commands.RestoreRevocations():
+                valid_clients.difference_update(command.revoked_clients)
+            case commands.StartRun() if run and run_id and run.start.run_id.hex().startswith(run_id):
+                if run_id != run.start.run_id.hex():
+                    _check_no_other_run(itertools.chain([entry], entries), run_id)
+                return run._replace(client_names=list(client_indices), successor=command)
+            case commands.StartRun():
+                inherited = command.predecessor.membership if command.predecessor else ()
+                logged = [LoggedCommand(entry.index, entry.term, record.time, b"", c) for c in inherited]
+                run = RunLog(command, [], set(valid_clients), logged, None)
+                continue
+        if run:
+            is_link = isinstance(command, commands.InitializeRun | commands.CommitWindow)
+            digest = hashlib.sha256(entry.payload).digest() if is_link else b""
+            run.commands.append(LoggedCommand(entry.index, entry.term, record.time, digest, command))
+    if run is None or not run.start.run_id.hex().startswith(run_id or ""):
+        raise GpslError(f"the ledger has no run {run_id}" if run_id else "the ledger has no run")
+    return run._replace(client_names=list(client_indices))
+
+
+def _check_no_other_run(entries: Iterable[Entry], prefix: str) -> None:
+    for entry in entries:
+        command = commands.decode_record(entry.payload).command if entry.payload else None
+        if isinstance(command, commands.StartRun) and command.run_id.hex().startswith(prefix):
+            raise GpslError(f"the ids of several runs start with {prefix}, such as {command.run_id.hex()}")

@@ -1,0 +1,1 @@
+"""Presents a run as an HTML page or as TensorBoard events."""

@@ -1,0 +1,1 @@
+"""Checks of a Task that need the client's own samples."""

@@ -1,0 +1,254 @@
+"""Checks on a client's own samples that the client half computes what it would in the unsplit model."""
+
+import contextlib
+import dis
+import functools
+import gc
+import inspect
+from collections.abc import Callable, Container, Iterable, Iterator
+from types import CodeType
+from typing import Any
+
+import torch
+from torch.utils._pytree import tree_leaves, tree_map_only
+
+from gpsl.client.passes.row_selection import is_string_batch
+from gpsl.errors import TaskError
+from gpsl.model.checks.read_values import list_instructions
+from gpsl.model.gradients import compute_gradient
+from gpsl.model.object_kinds import is_helper_class, is_installed_module, is_searched_module
+from gpsl.model.private_generators import iterate_code_names
+from gpsl.model.task import Task
+from gpsl.model.tensors import encode_tensor
+
+_MAX_RELATIVE_DIFFERENCE = 1e-3
+_PROBE_GRADIENT = 2.0**10
+"""Above any clipping threshold, and exact in float16."""
+_NOISE_TYPES = (torch.nn.Dropout, torch.nn.GRU, torch.nn.LSTM, torch.nn.RNN, torch.nn.RReLU)
+"""Their training mode only adds independent noise to each element."""
+
+RunPass = Callable[[Any], torch.Tensor]
+"""Runs the client model on collated inputs, always from the same weights and random state."""
+
+
+def check_repeatability(model: torch.nn.Module, run_pass: RunPass, inputs: Any) -> None:
+    """Refuse a model that keeps state between passes. Only the first pass may fill a cache."""
+    first_outputs = run_pass(inputs)
+    buffers = {name: bytes(encode_tensor(buffer.to_dense())) for name, buffer in model.named_buffers()}
+    second_outputs = run_pass(inputs)
+    for name, buffer in model.named_buffers():
+        if bytes(encode_tensor(buffer.to_dense())) != buffers.get(name):
+            raise build_mutation_error(name)
+    if encode_tensor(first_outputs) != encode_tensor(second_outputs):
+        raise TaskError(
+            "the client model returns different outputs from the same inputs and random state, so it keeps "
+            "state in an attribute or creates an unseeded generator; move that layer to the server model"
+        )
+
+
+def check_sample_independence(run_pass: RunPass, inputs: Any, other_inputs: Any) -> None:
+    """Refuse a model whose first output row differs between two batches that share their first sample."""
+    if not share_first_sample(inputs, other_inputs):
+        return  # `load_batch` pads or mixes the samples itself.
+    if has_different_row(run_pass, (inputs, other_inputs), 0):
+        raise build_mixing_error()
+
+
+def has_different_row(run_pass: RunPass, batches: Iterable[Any], index: int) -> bool:
+    row, other_row = (run_pass(batch)[index].detach().float() for batch in batches)
+    return bool((row - other_row).norm() > _MAX_RELATIVE_DIFFERENCE * row.norm())
+
+
+def has_previous_row_gradient(run_pass: RunPass, inputs: Any) -> bool:
+    """Return whether the second of two output rows has a gradient for the first floating-point input row."""
+    leaves: list[torch.Tensor] = []
+
+    def track_gradient(tensor: torch.Tensor) -> torch.Tensor:
+        if tensor.is_floating_point() and tensor.shape[:1] == (2,):
+            leaves.append(tensor := tensor.detach().requires_grad_())
+        return tensor
+
+    with contextlib.suppress(Exception), torch.enable_grad():  # The model need not be differentiable there.
+        row = run_pass(tree_map_only(torch.Tensor, track_gradient, inputs))[1]
+        weights = torch.randn(row.shape, generator=torch.Generator().manual_seed(0), device="cpu")
+        gradients = torch.autograd.grad(row, leaves, weights.to(row), materialize_grads=True)
+        first, second = torch.cat([x.reshape(2, -1).double().cpu() for x in gradients], 1).norm(dim=1)
+        return bool(first > _MAX_RELATIVE_DIFFERENCE * second)
+    return False
+
+
+def build_mixing_error() -> TaskError:
+    return TaskError(
+        "the client model's output for a sample depends on the other samples of the batch, but a "
+        "client's share of a batch is often one sample; move that layer to the server model"
+    )
+
+
+@contextlib.contextmanager
+def disable_training_mode(modules: Iterable[torch.nn.Module]) -> Iterator[None]:
+    """Unlike `eval()`, this merges no adapter."""
+    layers = [layer for layer in modules if layer.training]
+    for layer in layers:
+        layer.training = False
+    try:
+        yield
+    finally:
+        for layer in layers:
+            layer.training = True
+
+
+@contextlib.contextmanager
+def replace_elementwise_noise(model: torch.nn.Module, is_inverted: bool) -> Iterator[None]:
+    """Give each `Dropout` one mask for all rows, or its inverse, and disable the other layers' noise."""
+    layers = [layer for layer in model.modules() if type(layer) in _NOISE_TYPES and layer.training]
+    with disable_training_mode(layers), contextlib.ExitStack() as stack:
+        for seed, layer in enumerate(layers):
+            if isinstance(layer, torch.nn.Dropout) and layer.p:
+                hook = functools.partial(_mask_features, seed, is_inverted)
+                stack.enter_context(layer.register_forward_hook(hook, prepend=True))
+        yield
+
+
+def _mask_features(seed: int, is_inverted: bool, _layer: object, _inputs: object, outputs: Any) -> Any:
+    shape = outputs.shape[-1:] if outputs.ndim > 1 else ()
+    values = torch.rand(shape, generator=torch.Generator().manual_seed(seed), device="cpu")
+    return outputs * ((values < 0.5) != is_inverted).to(outputs.device)
+
+
+def check_gradient_hooks(model: torch.nn.Module) -> None:
+    """Refuse a parameter hook that is not linear: it runs on each chunk's share of the gradient."""
+    for name, parameter in model.named_parameters():
+        if parameter.requires_grad and parameter.numel():
+            probe = torch.full_like(parameter, _PROBE_GRADIENT)
+            single, double = (compute_gradient(factor * parameter, probe, [parameter]) for factor in (1, 2))
+            if not torch.allclose(2 * single, double):
+                raise TaskError(
+                    f"the client-side parameter {name!r} has a gradient hook that is not linear, but a hook "
+                    "sees only one client's share of the gradient; set training.max_gradient_norm, or change "
+                    "the gradient in the optimizer's register_step_pre_hook"
+                )
+
+
+def check_auxiliary_losses(model: torch.nn.Module, task: Task, run_pass: RunPass, inputs: Any) -> None:
+    """Refuse a pass that keeps a differentiable scalar, or a differentiable tensor that the loss reads."""
+    earlier_tensors = _find_differentiable_tensors()
+    with torch.enable_grad():
+        run_pass(inputs)
+    if description := _describe_named_loss(model, task, earlier_tensors) or _describe_new_scalar(
+        earlier_tensors
+    ):
+        raise TaskError(
+            f"the client model stores a differentiable {description}, but only the activations reach "
+            "compute_loss; return an auxiliary loss for each sample as part of them, or detach the value"
+        )
+
+
+def _describe_named_loss(model: torch.nn.Module, task: Task, earlier_ids: Container[int]) -> str | None:
+    for module in model.modules():
+        for name, value in vars(module).items():
+            if any(_is_differentiable(leaf) and leaf.ndim == 0 for leaf in tree_leaves(value)):
+                return f"scalar in {type(module).__name__}.{name}"
+    for name, value in _iterate_loss_variables(task):
+        if any(_is_differentiable(x) and id(x) not in earlier_ids for x in tree_leaves(value)):
+            return f"tensor in {name!r}"
+    return None
+
+
+def _iterate_loss_variables(task: Task) -> Iterator[tuple[str, object]]:
+    """Yield the variables and attributes that `compute_loss` names, directly or in functions it names."""
+    calls: list[tuple[Any, object]] = [(inspect.unwrap(task.compute_loss), task)]
+    visited: set[tuple[object, int]] = set()
+    owners: dict[int, object] = {id(task): task}
+    """The objects that the code has named, which it may also pass to a function."""
+    for function, instance in calls:  # The lists grow during the iteration.
+        names = list(iterate_code_names(function.__code__)) if hasattr(function, "__code__") else []
+        scopes = [(None, getattr(function, "__globals__", {}))]
+        own_owners = dict(owners) if instance is None or instance is task else {id(instance): instance}
+        scopes += (scope for owner in own_owners.values() for scope in _list_scopes(owner))
+        for owner, scope in scopes:
+            for name in filter(scope.__contains__, names and [*names, "__call__"]):
+                yield name, (value := _select_read_entries(function.__code__, name, scope[name]))
+                helper = value.fget if type(value) is property else value
+                helper = helper.__func__ if isinstance(helper, staticmethod | classmethod) else helper
+                if inspect.isfunction(helper) and (helper, id(owner)) not in visited:
+                    visited.add((helper, id(owner)))
+                    calls.append((inspect.unwrap(helper), owner))
+                for item in _list_helper_objects(value, names):
+                    if id(item) not in own_owners:
+                        owners[id(item)] = own_owners[id(item)] = item
+                        scopes += _list_scopes(item)
+
+
+def _list_scopes(owner: Any) -> list[tuple[Any, Any]]:
+    classes = (cls for cls in type(owner).__mro__ if is_searched_module(cls.__module__))
+    return [(owner, scope) for scope in (getattr(owner, "__dict__", {}), *map(vars, classes))]
+
+
+def _list_helper_objects(value: Any, names: Container[str]) -> list[object]:
+    """Return the objects in `value` whose attributes code with `names` can read."""
+    if inspect.ismodule(value) or inspect.isclass(value):
+        module_name = value.__name__ if inspect.ismodule(value) else value.__module__
+        return [value] if is_searched_module(module_name) and not is_installed_module(module_name) else []
+    if isinstance(value, torch.nn.Module) and ("modules" in names or "named_modules" in names):
+        return list(value.modules())
+    return [leaf for leaf in tree_leaves(value) if is_helper_class(type(leaf))]  # type: ignore[arg-type]
+
+
+def _select_read_entries(code: CodeType, name: str, value: object) -> object:
+    """Narrow a container that `code` reads only by constant keys, which may be server-side layers' names."""
+    instructions, keys = list(list_instructions(code)), []
+    for load, key, operation in zip(instructions, instructions[1:], [*instructions[2:], None], strict=False):
+        if load.opcode in dis.hasname and load.argval == name:
+            is_subscript = operation and (operation.opname == "BINARY_SUBSCR" or operation.argrepr == "[]")
+            if key.opname != "LOAD_CONST" or not is_subscript:
+                return value
+            keys.append(key.argval)
+    if isinstance(value, dict) and keys:
+        return list(map(value.get, keys))
+    has_indices = keys and all(type(key) is int for key in keys)
+    # A list to which the hooks append tensors has other indices in each half.
+    if isinstance(value, list | tuple) and has_indices and not any(map(torch.is_tensor, tree_leaves(value))):
+        return [value[key] for key in keys if -len(value) <= key < len(value)]
+    return value
+
+
+def _describe_new_scalar(earlier_ids: Container[int]) -> str | None:
+    """Only a Python object's reference counts. The graph of a cached tensor may hold a scalar too."""
+    gc.collect(1)
+    tensors = _find_differentiable_tensors()
+    for key in tensors:
+        is_new_scalar = key not in earlier_ids and tensors[key].ndim == 0
+        for owner in gc.get_referrers(tensors[key]) if is_new_scalar else ():
+            if owner is not tensors:
+                return f"scalar in an object of type {type(owner).__name__}"
+    return None
+
+
+def _find_differentiable_tensors() -> dict[int, torch.Tensor]:
+    return {id(value): value for value in filter(_is_differentiable, gc.get_objects())}
+
+
+def _is_differentiable(value: object) -> bool:
+    return type(value) is torch.Tensor and value.grad_fn is not None
+
+
+def build_mutation_error(name: str) -> TaskError:
+    return TaskError(
+        f"the client model changes {name!r} in its forward pass, but only gradients return from the clients; "
+        "move that layer to the server model, or apply a constraint in the optimizer's "
+        "register_step_post_hook"
+    )
+
+
+def share_first_sample(inputs: Any, other_inputs: Any) -> bool:
+    leaves, other_leaves = (tree_leaves(batch, is_string_batch) for batch in (inputs, other_inputs))
+    return len(leaves) == len(other_leaves) and all(map(_share_first_row, leaves, other_leaves))
+
+
+def _share_first_row(leaf: Any, other_leaf: Any) -> bool:
+    if is_string_batch(leaf) and is_string_batch(other_leaf):
+        return len(leaf) == len(other_leaf) == 2 and bool(leaf[0] == other_leaf[0])
+    if not (isinstance(leaf, torch.Tensor) and isinstance(other_leaf, torch.Tensor)):
+        return False
+    is_batched = leaf.shape == other_leaf.shape and leaf.shape[:1] == (2,)
+    return is_batched and torch.equal(leaf.to_dense()[0], other_leaf.to_dense()[0])

@@ -1,0 +1,1 @@
+"""A client's connections to the replicas, and its side of the protocol."""

@@ -1,0 +1,493 @@
+"""The client's side of the protocol, without I/O.
+
+Rules:
+- The client serves one session: that of the connected replica with the highest announced term.
+- It accepts only links that extend its own chain, and only weights whose digest is in that chain.
+- Work belongs to an attempt. A request of a later attempt cancels all earlier work.
+- A weight gradient leaves the client only as fixed-point words, under the masks of its attempt and window.
+- After announcing its departure it serves only sealed windows, which cannot commit without it.
+- It answers every request anew, so a lost reply or a restart costs nothing but time.
+- After a failure it tells the leader why, and joins again at the next heartbeat.
+"""
+
+import dataclasses
+import hashlib
+import logging
+import math
+from collections import deque
+from collections.abc import Callable, Generator, Iterator, Sequence
+from typing import Any, NamedTuple, Protocol
+
+import msgspec
+
+from gpsl.client.connection.uploads import UploadQueue
+from gpsl.client.datasets.sample_errors import describe_kind, iterate_causes
+from gpsl.client.datasets.sample_list import SampleListChangedError
+from gpsl.errors import SAMPLE_LIST_CHANGED, ConfigurationError, DataError, DatasetLoadError, GpslError
+from gpsl.ledger.chain import LINK_BYTES, ChainError, ChainStore, count_valid_links, read_link
+from gpsl.ledger.commands import Allocation, Withdrawal
+from gpsl.protocol import client_messages as wire
+from gpsl.protocol.fixed_point import InvalidGradientError, encode_gradient
+from gpsl.protocol.masking import GradientMasker, add_sum_mask
+from gpsl.transport.key_agreement import MaskingKey
+
+logger = logging.getLogger(__name__)
+
+PROBE_TIMEOUT_S = 3.0
+MIN_RECONNECT_INTERVAL_S = 2.0
+"""A leader requests a reconnection only after a longer silence, so never for a newer connection."""
+
+
+class Priority(NamedTuple):
+    """Lower runs first: oldest window first, and backward before forward."""
+
+    window: float
+    is_upload: bool
+    """Whether the reply carries activations."""
+
+
+_CONTROL_PRIORITY = Priority(-1, False)
+_VALIDATION_PRIORITY = Priority(math.inf, True)
+_EMPTY_WEIGHTS = memoryview(b""), hashlib.sha256().digest()
+
+
+@dataclasses.dataclass
+class WindowJob:
+    """A client's part of one window, from the forward request to its last reply."""
+
+    request: wire.ForwardRequest
+    link_count: int
+    is_recorded: bool = False
+    is_backward: bool = False
+    gradient_parts: deque[memoryview] = dataclasses.field(default_factory=deque)
+
+    @property
+    def request_key(self) -> wire.RequestKey:
+        return self.request.request_key
+
+
+class Worker(Protocol):
+    """The data and the computations of one run. Generators yield between chunks."""
+
+    @property
+    def fingerprint(self) -> bytes: ...
+    @property
+    def chain(self) -> ChainStore: ...
+    def take_inventory(self, request: wire.InventoryRequest) -> wire.Inventory: ...
+    def check_allocation(self, allocation: Allocation) -> None: ...
+    def record_withdrawal(self, withdrawal: Withdrawal) -> None: ...
+    def run_forward(self, job: WindowJob) -> Generator[None, None, wire.ClientMessage]: ...
+    def run_backward(
+        self, job: WindowJob, gradient_parts: deque[memoryview]
+    ) -> Generator[None, None, wire.ClientMessage]: ...
+    def check_validation_dataset(self) -> None: ...
+    def run_validation(
+        self, request: wire.ValidationRequest
+    ) -> Generator[None, None, wire.ClientMessage]: ...
+
+
+class ClientEnvironment(Protocol):
+    def send(self, replica: int, message: wire.ClientMessage) -> None: ...
+    def get_silence_s(self, replica: int) -> float: ...
+    def get_time(self) -> float: ...
+    def was_recently_blocked(self) -> bool: ...
+    def reconnect(self, replica: int) -> None: ...
+    def schedule_job(self, priority: Priority, job: Iterator[None]) -> None: ...
+    def open_worker(self, announcement: wire.Announcement) -> Worker: ...
+    def get_task_files(self) -> dict[str, bytes]: ...
+    def report_failure(self, error: Exception) -> None: ...
+
+
+class ClientProtocol:
+    def __init__(
+        self, name: str, environment: ClientEnvironment, masker: GradientMasker, process_id: int = 0
+    ) -> None:
+        self.name = name
+        self.announcement: wire.Announcement | None = None
+        """The announcement behind the current or the last session."""
+        self.has_left = False
+        self.leave_step: int | None = None
+        """The step until whose commit the leader has postponed the announced departure."""
+        self.uploads = UploadQueue()
+        self._environment = environment
+        self._process_id = process_id
+        self._refused_at: float | None = None
+        self._masker = masker
+        self._neighbor_keys: dict[int, MaskingKey] = {}
+        self._announcements: dict[int, wire.Announcement] = {}
+        self._connection_times: dict[int, float] = {}
+        self.leader: int | None = None
+        """The replica with which the client has a session."""
+        self._worker: Worker | None = None
+        self._link_count = 0
+        self._chain_hash = b""
+        self._attempt = 0
+        self._work: dict[int, WindowJob] = {}
+        self._weights, self._weights_digest = _EMPTY_WEIGHTS
+        """The last ones that the session was sent. The gateway does not repeat them."""
+        self._window_weights: dict[int, tuple[memoryview, bytes]] = {}
+        """Nor those of each uncommitted window."""
+        self._blocked_s = 0.0
+        self._is_leaving = False
+        self._has_failed = False
+
+    def announce_departure(self) -> None:
+        """Leave the run. `has_left` becomes true when the departure has committed."""
+        self._is_leaving = True
+        self._discard_work()
+        self._send(wire.Leave("announced"))
+
+    def report_load(self, report: wire.DatasetLoaded) -> None:
+        self._send(report)
+
+    def handle_connected(self, replica: int, hello: wire.Hello = wire.HELLO) -> None:
+        self._connection_times[replica] = self._environment.get_time()
+        self._environment.send(replica, hello)
+
+    def handle_disconnected(self, replica: int) -> None:
+        self._announcements.pop(replica, None)
+        if replica == self.leader:
+            self.leader = None
+            self._discard_work()
+            self._has_failed = bool(
+                self._announcements
+            )  # Try another announced leader at the next heartbeat.
+
+    def handle_heartbeat_timer(self) -> None:
+        if self._has_failed and self._announcements:
+            self._has_failed = False
+            self._environment.reconnect(max(self._announcements, key=lambda r: self._announcements[r].term))
+
+    def handle_message(self, replica: int, message: wire.GatewayMessage) -> None:
+        try:
+            if isinstance(message, wire.Announcement):
+                self._announcements[replica] = message
+                if message.term == max(announcement.term for announcement in self._announcements.values()):
+                    self._join_leader(replica, message)
+            elif isinstance(message, wire.Ping | wire.UploadGrant):
+                if isinstance(message, wire.UploadGrant) and (part := self.uploads.take_part(message)):
+                    self._send(part)
+                self._environment.send(replica, wire.Pong(self._environment.was_recently_blocked()))
+            elif isinstance(message, wire.Probe):
+                self._answer_probe(replica)
+                if message.unreachable_replica is not None:
+                    self._replace_connection(message.unreachable_replica)
+            elif isinstance(message, wire.Refusal):
+                if message.detail == wire.SECOND_PROCESS_DETAIL:
+                    self._refused_at = self._environment.get_time()
+                self._environment.report_failure(
+                    RefusedError(f"replica {replica} refused the client: {message.detail}")
+                )
+            elif replica == self.leader and isinstance(message, wire.Departed):
+                logger.warning("client %s has departed: %s", self.name, message.detail)
+                self.has_left = self._is_leaving
+            elif replica == self.leader and isinstance(message, wire.LeavePostponed):
+                self.leave_step = message.last_step
+            elif replica == self.leader and self._worker:
+                self._handle_request(self._worker, message)
+        except (GpslError, OSError) as error:
+            self._handle_failure(error)
+            if isinstance(message, wire.ChainUpdate):
+                self.leader = None  # The session's later requests need the links that are now missing.
+
+    def _answer_probe(self, sender: int) -> None:
+        """The leader probes too. If that does not arrive, a heartbeat would hide the dead connection."""
+        for replica in sorted({sender, *self._connection_times}):
+            if replica == sender or self._environment.get_silence_s(replica) < PROBE_TIMEOUT_S:
+                self._environment.send(replica, wire.Heartbeat())
+
+    def _replace_connection(self, replica: int) -> None:
+        """Every follower relays the same request, and the client may have reconnected by itself meanwhile."""
+        now = self._environment.get_time()
+        if now >= self._connection_times.get(replica, -math.inf) + MIN_RECONNECT_INTERVAL_S:
+            self._connection_times[replica] = now
+            self._environment.reconnect(replica)
+
+    def _join_leader(self, replica: int, announcement: wire.Announcement) -> None:
+        self._discard_work()
+        self.leader, self._attempt = replica, 0
+        self._weights, self._weights_digest = _EMPTY_WEIGHTS
+        self._window_weights = {}
+        if self.announcement is None or self.announcement.task_key != announcement.task_key:
+            self._worker = None
+        self.announcement = announcement
+        if self._worker is None:
+            self._masker.begin_run(announcement.run_id)
+        try:
+            self._worker = self._worker or self._environment.open_worker(announcement)
+        except ConfigurationError as error:
+            if not self._is_leaving:
+                raise
+            self._environment.report_failure(error)
+        worker = self._worker
+        self._link_count = worker.chain.get_link_count() if worker else 0
+        self._chain_hash = (
+            read_link(worker.chain, self._link_count - 1).chain_hash
+            if worker and self._link_count
+            else announcement.run_id
+        )
+        if announcement.link_count < self._link_count:
+            raise ChainError(
+                f"replica {replica} has {announcement.link_count} commits; this client saw {self._link_count}"
+            )
+        self._has_failed = False
+        self._send(
+            wire.Join(
+                announcement.term,
+                announcement.run_id,
+                worker.fingerprint if worker else bytes(32),
+                self._link_count,
+                self._chain_hash,
+                self._masker.own_key,
+                self._process_id,
+                None if self._refused_at is None else self._environment.get_time() - self._refused_at,
+                self._environment.get_task_files(),
+                has_worker=worker is not None,
+            )
+        )
+        if self._is_leaving:
+            self._send(wire.Leave("announced"))
+
+    def _handle_request(self, worker: Worker, message: wire.GatewayMessage) -> None:
+        match message:
+            case wire.ChainUpdate():
+                self._extend_chain(worker.chain, message)
+            case wire.RowsWithdrawn():
+                worker.record_withdrawal(message.withdrawal)
+            case wire.ForwardRequest():
+                self._begin_forward(worker, message)
+            case wire.GradientRows():
+                job = self._work.get(message.window)
+                if job and message.attempt == self._attempt and not job.is_backward:
+                    job.gradient_parts.append(message.activation_gradients)
+            case wire.BackwardRequest():
+                self._begin_backward(worker, message)
+            case wire.SumKeyRequest() if message.public_key == self._masker.own_key.public_key:
+                key = self._masker.derive_sum_key(message.training_pass, message.window)
+                self._send(wire.SumKey(message.training_pass, message.window, key))
+            case _ if self._is_leaving:
+                pass
+            case wire.InventoryRequest():
+                self._schedule(_CONTROL_PRIORITY, _defer_call(worker.take_inventory, message), lambda: True)
+            case wire.ReturnOffer():
+                self._schedule(
+                    _CONTROL_PRIORITY, _defer_call(self._accept_return, worker, message), lambda: True
+                )
+            case wire.ValidationRequest():
+                self._check_weights(worker, message.weights_version, hashlib.sha256(message.weights).digest())
+                self._schedule(
+                    _VALIDATION_PRIORITY,
+                    self._run_validation(worker, message),
+                    lambda: True,
+                    message.is_paced,
+                )
+
+    def _extend_chain(self, chain: ChainStore, update: wire.ChainUpdate) -> None:
+        links = update.links
+        if (
+            update.first_index == self._link_count - 1
+            and links[LINK_BYTES - 32 : LINK_BYTES] == self._chain_hash
+        ):
+            links = links[LINK_BYTES:]  # A session starts with the client's last link.
+        elif update.first_index != self._link_count:
+            raise ChainError(f"link {update.first_index} does not continue the {self._link_count} links seen")
+        if count_valid_links(self._chain_hash, links) * LINK_BYTES != len(links):
+            raise ChainError(
+                f"the leader's commits do not extend the {self._link_count} that this client saw"
+            )
+        if links:
+            chain.write_links(self._link_count, links)
+            self._link_count += len(links) // LINK_BYTES
+            self._chain_hash = links[-32:]
+            for window in range(update.first_index - 1, self._link_count - 1):
+                self._window_weights.pop(window, None)
+                self._work.pop(window, None)
+
+    def _check_weights(self, worker: Worker, version: int, digest: bytes) -> None:
+        if version >= self._link_count or read_link(worker.chain, version).weights_digest != digest:
+            raise ChainError(f"the weights of version {version} are not the committed ones")
+
+    def _resolve_weights(self, worker: Worker, spec: wire.WindowSpec) -> memoryview:
+        weights, digest = self._window_weights.get(spec.window, _EMPTY_WEIGHTS)
+        if digest != spec.weights_digest:
+            weights, digest = self._window_weights[spec.window] = self._weights, self._weights_digest
+        self._check_weights(worker, spec.weights_version, digest)
+        if digest != spec.weights_digest:
+            raise ChainError(f"the weights of window {spec.window} do not match their digest")
+        return weights
+
+    def _begin_forward(self, worker: Worker, request: wire.ForwardRequest) -> None:
+        spec = request.spec
+        if request.weights:
+            self._weights, self._weights_digest = request.weights, hashlib.sha256(request.weights).digest()
+        if spec.window < self._link_count - 1:
+            return  # A repetition for a window that has committed meanwhile.
+        request = msgspec.structs.replace(request, weights=self._resolve_weights(worker, spec))
+        if spec.attempt != self._attempt:
+            self._attempt = spec.attempt
+            self._discard_work(keeps_validation=True)
+        if self._is_leaving and not spec.sealed_attempt:
+            return
+        previous = self._work.get(spec.window)
+        is_recorded = bool(previous and previous.is_recorded and request.first_row)
+        self._work[spec.window] = job = WindowJob(request, self._link_count, is_recorded)
+        has_backward = spec.trains_client and request.row_count
+        self._schedule(
+            Priority(spec.window, True),
+            worker.run_forward(job) if has_backward else self._finish_job(job, worker.run_forward(job)),
+            lambda: self._work.get(spec.window) is job and not job.is_backward,
+            request.is_paced,
+            request.first_row,
+        )
+
+    def _begin_backward(self, worker: Worker, request: wire.BackwardRequest) -> None:
+        self._neighbor_keys |= request.masking_keys
+        job = self._work.get(request.window)
+        if job is None or request.attempt != self._attempt or job.is_backward:
+            return
+        job.is_backward = True
+        job.gradient_parts.append(request.activation_gradients)
+        keys = [self._neighbor_keys[neighbor] for neighbor in request.neighbors]
+        self._schedule(
+            Priority(request.window, False),
+            self._finish_job(job, self._run_masked_backward(worker, job, request, keys)),
+            lambda: self._work.get(request.window) is job and not self._has_failed,
+            job.request.is_paced,
+        )
+
+    def _run_masked_backward(
+        self, worker: Worker, job: WindowJob, request: wire.BackwardRequest, keys: list[MaskingKey]
+    ) -> Generator[None, None, wire.ClientMessage]:
+        """The worker's reply holds the float32 gradient."""
+        reply = yield from worker.run_backward(job, job.gradient_parts)
+        if isinstance(reply, wire.BackwardReply):
+            assert self.announcement
+            words = encode_gradient(reply.gradient, request.gradient_format)
+            context = msgspec.msgpack.encode(
+                (self.announcement.run_id, job.request.spec, request.gradient_format, request.training_pass)
+            )
+            if request.holds_sum_key:
+                add_sum_mask(words, self._masker.derive_sum_key(request.training_pass, request.window))
+            self._masker.add_masks(words, keys, context)
+            reply.gradient = words.data.cast("B")
+        return reply
+
+    def _finish_job(
+        self, job: WindowJob, computation: Generator[None, None, wire.ClientMessage]
+    ) -> Generator[None, None, wire.ClientMessage]:
+        reply = yield from computation
+        del self._work[job.request.spec.window]
+        return reply
+
+    def _run_validation(
+        self, worker: Worker, request: wire.ValidationRequest
+    ) -> Generator[None, None, wire.ClientMessage]:
+        """A failure here is reported in the reply, so that it does not disturb the client's training."""
+        try:
+            return (yield from worker.run_validation(request))
+        except (GpslError, OSError) as error:
+            self._environment.report_failure(error)
+            empty = memoryview(b"")
+            return wire.ValidationReply(
+                request.evaluation_id,
+                request.first_row,
+                0,
+                empty,
+                empty,
+                _describe_kind(error),
+                is_outage=_is_outage(error),
+            )
+
+    def _accept_return(self, worker: Worker, offer: wire.ReturnOffer) -> wire.ReturnRequest:
+        try:
+            worker.check_allocation(offer.allocation)
+        except SampleListChangedError as error:
+            # A late `Leave` would void the next epoch's opening, again and again. The client has departed
+            # already, or it is deferred and the leader departs it on this problem.
+            raise DataError(SAMPLE_LIST_CHANGED) from error
+        if offer.requires_validation:
+            worker.check_validation_dataset()
+        blocked_s, self._blocked_s = self._blocked_s, 0.0
+        return wire.ReturnRequest(blocked_s)
+
+    def _schedule(
+        self,
+        priority: Priority,
+        computation: Generator[None, None, wire.ClientMessage],
+        is_current: Callable[[], bool],
+        is_paced: bool = False,
+        omitted_rows: int = 0,
+    ) -> None:
+        announcement = self.announcement
+
+        def run_job() -> Iterator[None]:
+            try:
+                while self.announcement is announcement and is_current():
+                    started_at = self._environment.get_time()
+                    try:
+                        next(computation)
+                    finally:
+                        if priority != _CONTROL_PRIORITY:
+                            self._blocked_s = max(self._blocked_s, self._environment.get_time() - started_at)
+                    yield
+            except StopIteration as result:
+                self._send_reply(result.value, is_paced, omitted_rows)
+            except (GpslError, OSError) as error:
+                self._handle_failure(error)
+
+        self._environment.schedule_job(priority, run_job())
+
+    def _handle_failure(self, error: Exception) -> None:
+        self._environment.report_failure(error)
+        self._discard_work()
+        self._has_failed = True
+        if isinstance(error, SampleListChangedError):
+            self._send(wire.Leave("sample_list_changed"))
+            return
+        # An error message may name a file, and sample ids stay at the client.
+        detail = (
+            str(error)
+            if isinstance(error, ChainError | DataError | ConfigurationError | InvalidGradientError)
+            else f"{_describe_kind(error)}; see the client's log"
+        )
+        self._send(wire.Problem(detail[: wire.MAX_DETAIL_CHARACTERS], _is_outage(error)))
+        if isinstance(error, ChainError):
+            self.leader = None
+
+    def _discard_work(self, keeps_validation: bool = False) -> None:
+        self._work.clear()
+        for message in self.uploads.cancel_uploads(keeps_validation):
+            self._send(message)
+
+    def _send_reply(self, reply: wire.ClientMessage, is_paced: bool, omitted_rows: int) -> None:
+        messages: Sequence[wire.ClientMessage] = (
+            wire.split_forward_reply(reply, omitted_rows) if isinstance(reply, wire.ForwardReply) else [reply]
+        )
+        for message in self.uploads.add_reply(messages) if is_paced else messages:
+            self._send(message)
+
+    def _send(self, message: wire.ClientMessage) -> None:
+        if self.leader is not None:
+            self._environment.send(self.leader, message)
+
+
+class RefusedError(GpslError):
+    """A replica refused the client's certificate, version or Task."""
+
+
+def _defer_call(
+    function: Callable[..., wire.ClientMessage], *arguments: Any
+) -> Generator[None, None, wire.ClientMessage]:
+    yield from ()
+    return function(*arguments)
+
+
+def _is_outage(error: Exception) -> bool:
+    return any(
+        isinstance(cause, DataError | DatasetLoadError | OSError | MemoryError)
+        for cause in iterate_causes(error)
+    )
+
+
+def _describe_kind(error: Exception) -> str:
+    return describe_kind(error.__cause__ or error)

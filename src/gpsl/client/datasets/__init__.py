@@ -1,0 +1,1 @@
+"""Loads a client's datasets, lists their samples, and maps positions to rows."""

@@ -1,0 +1,188 @@
+"""Calls the Task's dataset methods from a reproducible random state, for training and for `--check`."""
+
+import asyncio
+import contextlib
+import dataclasses
+import functools
+import time
+from collections.abc import Callable, Iterator, Sequence
+from typing import Any
+
+from torch.utils.data import Dataset
+
+from gpsl.client.datasets.row_reader import RowReader, convert_base_exception
+from gpsl.client.datasets.sample_search import compute_signature
+from gpsl.client.passes.engine import ClientEngine
+from gpsl.model.randomness import encode_generator_states, seed_generators
+from gpsl.model.task import ClientContext, Task
+
+
+@dataclasses.dataclass
+class DatasetSource:
+    engine: ClientEngine
+    context: ClientContext
+    client_index: int
+    is_split_random: bool = False
+    """Whether the validation set depends on the random state, which every epoch must then repeat."""
+    on_load: Callable[[float], None] | None = None
+    """Receives the duration in seconds of each call of a dataset method that returns."""
+    _is_validation_random: bool = False
+    """Whether `load_validation_dataset` itself has drawn random numbers."""
+    _deterministic_epoch: int | None = None
+    """The epoch that was loaded last, if loading it drew no random numbers."""
+    _last_epoch: int | None = None
+    """That of this client's last `load_dataset` call, unless the call failed or had another epoch's seed."""
+    _validation_call_count: int = 0
+
+    def __post_init__(self) -> None:
+        self.engine.client_indices.add(self.client_index)
+
+    @property
+    def has_validation(self) -> bool:
+        method = self.engine.task.load_validation_dataset
+        return getattr(method, "__func__", method) is not Task.load_validation_dataset
+
+    @property
+    def has_stored_split(self) -> bool:
+        """Whether `load_dataset` stores a random split. Only the load of an epoch above 0 detects that."""
+        return self.is_split_random and not self._is_validation_random
+
+    @property
+    def has_shared_task(self) -> bool:
+        """Whether other simulated clients call the same instance of the Task."""
+        return len(self.engine.client_indices) > 1
+
+    @property
+    def call_count(self) -> int:
+        """Counts this client's calls of either dataset method, and other clients' calls of `load_dataset`."""
+        return self.engine.load_count + self._validation_call_count
+
+    def adopt_state(self, previous: "DatasetSource") -> None:
+        """Continue after `previous`, which has loaded the open epochs on another instance of the Task."""
+        self.is_split_random, self._is_validation_random = (
+            previous.is_split_random,
+            previous._is_validation_random,
+        )
+        self.engine.modified_dataset_types |= previous.engine.modified_dataset_types
+        self._last_epoch = previous._last_epoch if previous.is_last_loaded(previous._last_epoch) else None
+        if not self.engine.load_count:
+            self.engine.last_loaded_epoch = previous.engine.last_loaded_epoch
+
+    def load_training_dataset(self, epoch: int) -> Dataset[Any]:
+        validation = self._try_load_validation_dataset() if epoch and not self.is_split_random else None
+        seed_epoch = self._get_seed_epoch(epoch)
+        dataset, is_random = self.call_load_dataset(epoch, seed_epoch)
+        self._deterministic_epoch = None if is_random else epoch
+        # `load_dataset` may store the rest of a `random_split` for `load_validation_dataset`.
+        if seed_epoch and is_random and validation is not None and self._is_validation_changed(validation):
+            self.is_split_random = True
+            dataset, _ = self.call_load_dataset(epoch, 0)
+        return dataset
+
+    def has_random_order(self, epoch: int) -> bool:
+        """Return whether loading `epoch` from another epoch's random state may give another order."""
+        return not self.is_split_random and epoch != self._deterministic_epoch
+
+    def load_in_previous_order(self, epoch: int) -> Dataset[Any]:
+        """Load `epoch` from the previous epoch's random state."""
+        dataset, _ = self.call_load_dataset(epoch, epoch - 1)
+        self._last_epoch = None
+        return dataset
+
+    def is_last_loaded(self, epoch: int | None) -> bool:
+        return self.engine.last_loaded_epoch == self._last_epoch == epoch
+
+    def set_last_loaded(self, epoch: int) -> None:
+        self.engine.last_loaded_epoch = self._last_epoch = epoch
+
+    def bind_load(self, epoch: int) -> Callable[[], Dataset[Any]]:
+        """Return a function that repeats the calls that have just opened `epoch`."""
+        return functools.partial(self._repeat_load, epoch, self._get_seed_epoch(epoch))
+
+    def _repeat_load(self, epoch: int, seed_epoch: int) -> Dataset[Any]:
+        dataset, _ = self.call_load_dataset(epoch, seed_epoch)
+        self._try_load_validation_dataset()
+        return dataset
+
+    def restore_task_datasets(self) -> None:
+        """Call `load_dataset` if the Task lacks what that stores for this client's validation."""
+        if self.has_validation and self.client_index not in self.engine.loaded_clients:
+            epoch = self.engine.last_loaded_epoch or 0  # Any other would make training repeat its load.
+            with contextlib.suppress(Exception):  # Training reports the error.
+                self.call_load_dataset(epoch, self._get_seed_epoch(epoch) if self._last_epoch == epoch else 0)
+
+    def load_validation_dataset(self) -> Dataset[Any] | None:
+        self.restore_task_datasets()
+        initial_states = self._seed_construction(epoch=0)
+        try:
+            return self._call_load_validation_dataset()
+        finally:
+            self._is_validation_random |= self._encode_states() != initial_states
+            self.is_split_random |= self._is_validation_random
+
+    def call_load_dataset(self, epoch: int, seed_epoch: int) -> tuple[Dataset[Any], bool]:
+        """Return the dataset, and whether loading it drew random numbers."""
+        task, initial_states = self.engine.task, self._seed_construction(seed_epoch)
+        attributes = dict(vars(task))
+        self._last_epoch, self.engine.last_loaded_epoch = None, epoch
+        self.engine.load_count += 1
+        with (
+            self._report_duration(),
+            self.engine.forbid_weight_changes("load_dataset"),
+            self.engine.server_values.forbid_changes("load_dataset"),
+        ):
+            dataset = task.load_dataset(dataclasses.replace(self.context, epoch=epoch))
+        self._last_epoch = epoch
+        if any(attributes.get(name, value) is not value for name, value in vars(task).items()):
+            self.engine.loaded_clients.clear()
+        self.engine.loaded_clients.add(self.client_index)
+        return dataset, self._encode_states() != initial_states
+
+    def _call_load_validation_dataset(self) -> Dataset[Any] | None:
+        self._validation_call_count += 1
+        try:
+            with self._report_duration(), self.engine.server_values.forbid_changes("load_validation_dataset"):
+                return self.engine.task.load_validation_dataset(self.context)
+        except (SystemExit, asyncio.CancelledError) as error:
+            raise convert_base_exception(error) from error
+
+    def get_sample_ids(self, dataset: Dataset[Any]) -> Sequence[str] | None:
+        with self._report_duration(), self.engine.server_values.forbid_changes("get_sample_ids"):
+            return self.engine.task.get_sample_ids(dataset)
+
+    @contextlib.contextmanager
+    def _report_duration(self) -> Iterator[None]:
+        started_at = time.monotonic()
+        yield
+        if self.on_load:
+            self.on_load(time.monotonic() - started_at)
+
+    def _get_seed_epoch(self, epoch: int) -> int:
+        return 0 if self.is_split_random else epoch
+
+    def _seed_construction(self, epoch: int) -> bytes:
+        """Return the encoded states of the seeded generators."""
+        keys = (self.engine.training.seed, "load", epoch, self.client_index)
+        seed_generators(self.engine.device, *keys, shares_seed=not self.engine.has_independent_seeds)
+        if epoch:
+            self.engine.task_generators.seed_all(*keys)
+        else:  # A seed that the Task chose, such as that of a published split, stays in effect.
+            self.engine.task_generators.reset_all()
+            self.engine.task_generators.seed_paths(self.engine.unseeded_generator_paths, *keys)
+        return self._encode_states()
+
+    def _try_load_validation_dataset(self) -> Dataset[Any] | None:
+        with contextlib.suppress(Exception):  # An evaluation reports the error, and training continues.
+            return self.load_validation_dataset()
+        return None
+
+    def _is_validation_changed(self, previous: Dataset[Any]) -> bool:
+        if (current := self._try_load_validation_dataset()) is None or current is previous:
+            return False
+        first, second = (
+            compute_signature(RowReader(dataset, self.engine)) for dataset in (previous, current)
+        )
+        return first != second
+
+    def _encode_states(self) -> bytes:
+        return encode_generator_states() + self.engine.task_generators.encode_states()

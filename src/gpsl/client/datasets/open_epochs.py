@@ -1,0 +1,327 @@
+"""Holds the datasets of a client's open epochs, and maps their committed sample lists to dataset rows.
+
+A call of a dataset method may change anything that an earlier dataset reads: its order, a transform, a global
+variable or a file. The client does not search for such changes. Instead:
+- An epoch's rows are read only while the Task's last `load_dataset` call is one for that epoch.
+  `select_epoch` repeats the call if necessary, as a restart would.
+- With ids, the rows then come from the new dataset, whose ids are current.
+- Without ids, they come from the first dataset, because the data may have grown. A repeated call must give
+  the same order, and the `UseLog` refuses a row that has moved.
+"""
+
+import contextlib
+import dataclasses
+import time
+from collections.abc import Callable, Iterator, Sequence
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import torch
+from torch.utils.data import Dataset
+
+from gpsl.client.datasets.content_probes import is_other_content, probe_content
+from gpsl.client.datasets.dataset_layers import copy_wrappers, has_row_numbers_as_ids
+from gpsl.client.datasets.dataset_source import DatasetSource
+from gpsl.client.datasets.row_reader import RowReader
+from gpsl.client.datasets.sample_list import (
+    MISSING_ROW,
+    SAMPLE_LISTS_DIRECTORY_NAME,
+    SampleList,
+    SampleListChangedError,
+)
+from gpsl.client.datasets.sample_loader import MIN_ROWS_FOR_OUTAGE, SampleLoader
+from gpsl.client.datasets.sample_search import (
+    compute_fingerprints,
+    compute_signature,
+    has_other_samples,
+    list_changed_inputs,
+)
+from gpsl.client.datasets.use_log import USE_LOGS_DIRECTORY_NAME, UseLog, delete_old_logs, get_log_name
+from gpsl.client.former_runs import check_former_call_order, check_former_split
+from gpsl.client.passes.pass_cache import ChunkKey
+from gpsl.client.validation.split_listing import SplitListing
+from gpsl.client.validation.split_store import SplitStore
+from gpsl.data.pixel_digests import ImageSize
+from gpsl.errors import DataError, DatasetLoadError, TaskError
+from gpsl.ledger.commands import Allocation
+from gpsl.model.loading import convert_task_errors
+from gpsl.sampling.draws import Array
+from gpsl.sampling.permutation import build_sample_order
+
+MIN_RELOAD_INTERVAL_S = 10.0
+RELOAD_INTERVAL_FACTOR = 10
+"""While missing rows are dropped, the interval between loads is at least this multiple of their duration."""
+
+
+@dataclasses.dataclass
+class EpochData:
+    epoch: int
+    repeat_load: Callable[[], Dataset[Any]]
+    dataset: Dataset[Any] = dataclasses.field(init=False)
+    """The Task's object. `loader` reads a copy of its wrappers."""
+    loader: SampleLoader = dataclasses.field(init=False)
+    current_list: SampleList = dataclasses.field(init=False)
+    """The list of the dataset as it was loaded."""
+    needs_use_log: bool = False
+    initial_fingerprints: dict[int, bytes] = dataclasses.field(default_factory=dict)
+    """Those of a few rows. There are none for a dataset with `has_fixed_order`."""
+    call_count: int = 0
+    """`DatasetSource.call_count` when the epoch was last selected."""
+    needs_load: bool = False
+    """Whether the last repetition of the load has failed."""
+    content_probes: bytes = b""
+    """Those of `current_list`, once an inventory has reported them."""
+    label_magnitude: float = 0.0
+    split_listings: dict[bytes, SplitListing] = dataclasses.field(default_factory=dict)
+    """That of the first load, by the digest of its list, until it is recorded."""
+    split_summary: bytes = b""
+    found_samples: list[int] | None = None
+    """The indices of the boundary step's samples. Their search may outlast the inventory's connection."""
+    allocation: Allocation | None = None
+    committed_list: SampleList = dataclasses.field(init=False)
+    order: Array = dataclasses.field(init=False)
+    use_log: UseLog | None = None
+    tail_batches: dict[tuple[ChunkKey, bytes], tuple[Any, torch.Tensor]] = dataclasses.field(
+        default_factory=dict
+    )
+    """The epoch's part of the boundary step, by chunk key and indices."""
+    tail_images: dict[tuple[ChunkKey, bytes], dict[int, ImageSize]] = dataclasses.field(default_factory=dict)
+    """The pixel digests of each of `tail_batches`."""
+    tail_fingerprints: dict[tuple[int, ...], dict[int, bytes]] = dataclasses.field(default_factory=dict)
+    """Without ids: the fingerprints of that part, by its indices."""
+    reload_at: float = 0.0
+    """From this monotonic time on, any burst of missing rows discards the dataset."""
+    failed_requests: set[tuple[int, int, int]] = dataclasses.field(default_factory=set)
+    """Those with a burst of missing rows. The leader repeats one while it waits for the rows."""
+
+    def record_fingerprints(self) -> None:
+        if not getattr(self.dataset, "has_fixed_order", False):
+            self.initial_fingerprints = compute_signature(self.loader).fingerprints
+
+    def is_unreadable(self, index: int) -> bool:
+        return self.loader.check_row(self.committed_list.get_rows(np.array(index)).item()) is not None
+
+
+class OpenEpochs:
+    def __init__(
+        self,
+        source: DatasetSource,
+        splits: SplitStore,
+        state_directory: Path,
+        run_id: bytes,
+        salt: bytes,
+        is_synced: bool,
+    ) -> None:
+        self.source, self.splits, self._salt, self._is_synced = source, splits, salt, is_synced
+        self.lists_directory = state_directory / SAMPLE_LISTS_DIRECTORY_NAME
+        self._logs_directory = state_directory / USE_LOGS_DIRECTORY_NAME / run_id.hex()
+        self.data_by_epoch: dict[int, EpochData] = {}
+        self.unreadable_heads: dict[tuple[int, bytes], dict[int, bool]] = {}
+        """By epoch, list digest and index: whether only the augmentation failed, which no check shows."""
+        self._use_log: UseLog | None = None
+        """The last one that was opened. It remembers a refusal through a new load."""
+
+    def adopt_epochs(self, previous: "OpenEpochs") -> None:
+        """Continue with the datasets of another instance of the same Task."""
+        self.source.adopt_state(previous.source)
+        self.data_by_epoch = previous.data_by_epoch
+        for data in self.data_by_epoch.values():
+            data.loader.engine, data.call_count = self.source.engine, -1
+
+    def discard_epoch(self, epoch: int) -> None:
+        """Make the next request load the dataset, and list its samples, again."""
+        self.data_by_epoch.pop(epoch, None)
+
+    def load_epoch(self, epoch: int, is_retry: bool = False) -> EpochData:
+        """Load `epoch`, which is not necessarily selected afterwards."""
+        if not self.data_by_epoch:
+            check_former_call_order(self.source)
+        started_at = time.monotonic()
+        with _convert_load_errors():
+            dataset = self.splits.load_training_dataset(epoch)
+            data = EpochData(epoch, self.source.bind_load(epoch))
+            self._set_dataset(data, dataset)
+        if data.current_list.ids is not None:
+            data.record_fingerprints()
+        now = time.monotonic()
+        data.reload_at = now + max(MIN_RELOAD_INTERVAL_S, RELOAD_INTERVAL_FACTOR * (now - started_at))
+        data.call_count = self.source.call_count
+        data.split_listings[data.current_list.digest] = self.splits.list_split(
+            data.loader.dataset if data.current_list.ids is None else dataset
+        )
+        self.source.engine.server_values.check_violation()  # The listing ignores errors of validation.
+        self._check_ids(data)
+        if data.needs_use_log and data.current_list.ids is None:  # The listing holds for the present order.
+            data.record_fingerprints()
+            if (is_retry or self._may_have_shuffled(data)) and not self._is_load_repeatable(data):
+                if not is_retry:  # The first call may have drawn random numbers to fill a cache.
+                    return self.load_epoch(epoch, is_retry=True)
+                raise DataError(
+                    "its samples have no ids, and two load_dataset calls for one epoch returned different "
+                    "rows; shuffle or change a copy of cached data, or give the samples ids"
+                )
+            data.call_count = self.source.call_count
+        adjacent = {index: other for index, other in self.data_by_epoch.items() if abs(index - epoch) == 1}
+        self.data_by_epoch = adjacent | {epoch: data}
+        return data
+
+    def select_epoch(self, data: EpochData, repeats_load: bool = False) -> EpochData:
+        """Return `data`, whose rows may be read until the next call of a dataset method."""
+        is_current = self.source.is_last_loaded(data.epoch) and not (repeats_load or data.needs_load)
+        if is_current and data.call_count == self.source.call_count:
+            return data
+        if not is_current or self._has_changed(data):
+            data.needs_load = True
+            self.source.set_last_loaded(data.epoch)  # An adopted epoch calls another instance of the Task.
+            with _convert_load_errors():
+                dataset = data.repeat_load()
+                if data.current_list.ids is not None:
+                    self._set_dataset(data, dataset)
+            data.record_fingerprints()
+            data.content_probes = b""
+            if data.allocation:
+                self._apply_allocation(data, data.allocation)
+            data.needs_load, data.found_samples = False, None
+        data.call_count = self.source.call_count
+        return data
+
+    def open_allocation(self, allocation: Allocation) -> EpochData:
+        """Return the data of `allocation`, which is not necessarily selected."""
+        epoch = allocation.epoch
+        data = self.data_by_epoch.get(epoch) or self.load_epoch(epoch)
+        if data.allocation != allocation:
+            try:
+                self._apply_allocation(self.select_epoch(data), allocation)
+            except (DataError, SampleListChangedError):
+                self.discard_epoch(epoch)
+                raise
+        return data
+
+    def check_allocation(self, allocation: Allocation) -> None:
+        """Load the dataset again only if the loaded one fails, since the data may have grown meanwhile."""
+        if (data := self.data_by_epoch.get(allocation.epoch)) and not data.loader.has_outage():
+            data.content_probes = b""
+            with contextlib.suppress(DataError, SampleListChangedError):
+                return self._apply_allocation(self.select_epoch(data), allocation)
+        self.load_epoch(allocation.epoch)
+        self.open_allocation(allocation)
+
+    def build_order(self, allocation: Allocation) -> Array:
+        return build_sample_order(
+            allocation.sample_count,
+            self.source.engine.training.get_order_seed(),
+            allocation.epoch,
+            self.source.client_index,
+            allocation.head_count,
+            allocation.excluded,
+            allocation.head_indices,
+        )
+
+    def resolve_list(self, data: EpochData, current_list: SampleList, allocation: Allocation) -> SampleList:
+        """Return the list of `allocation` in the selected `data`, or raise if that has other samples."""
+        samples = current_list.resolve_digest(
+            allocation.digest, allocation.sample_count, self.lists_directory
+        )
+        rows = samples.get_rows(np.arange(allocation.sample_count))
+        if len(rows) >= MIN_ROWS_FOR_OUTAGE and (rows == MISSING_ROW).all():
+            raise DataError(f"its dataset has none of the {len(rows)} samples of epoch {allocation.epoch}")
+        known_probes = data.content_probes if current_list is data.current_list else b""
+        needs_magnitude = allocation.max_label_magnitude and not known_probes
+        if needs_magnitude or allocation.content_probes not in (b"", known_probes):
+            content_probes, magnitude, data.label_magnitude = probe_content(data.loader, samples)
+            # Inputs above the limit must be corrected, and may then no longer match their probes.
+            is_corrected = (
+                magnitude <= (allocation.max_input_magnitude or -1) < (allocation.probe_magnitude or 0)
+            )
+            if is_other_content(allocation.content_probes, content_probes) and not is_corrected:
+                raise SampleListChangedError("the samples are not those that were committed for this epoch")
+        samples.save_as(allocation.digest, self.lists_directory)
+        return samples
+
+    def _set_dataset(self, data: EpochData, dataset: Dataset[Any]) -> None:
+        loader = SampleLoader(dataset, self.source.engine)
+        loader.dataset, loader.on_load = copy_wrappers(dataset), self.source.on_load
+        with convert_task_errors("get_sample_ids"):
+            ids = self.source.get_sample_ids(dataset)
+            samples = SampleList.from_dataset(loader.row_count, ids, self._salt)
+            data.needs_use_log = needs_use_log(dataset, ids)
+        data.dataset, data.loader, data.current_list = dataset, loader, samples
+
+    def _has_changed(self, data: EpochData) -> bool:
+        """Return whether `load_validation_dataset` or another simulated client has changed `data`."""
+        current = compute_fingerprints(data.loader, list(data.initial_fingerprints))
+        if data.initial_fingerprints and not current and data.loader.has_outage():
+            raise DataError("no sample of the dataset is readable")
+        return self._has_new_ids(data) or not current.items() <= data.initial_fingerprints.items()
+
+    def _may_have_shuffled(self, data: EpochData) -> bool:
+        """Return whether the load of `data` drew random numbers, or gave other rows than an earlier load."""
+        return self.source.has_random_order(data.epoch) or any(
+            other.initial_fingerprints != data.initial_fingerprints
+            for other in self.data_by_epoch.values()
+            if other.loader.row_count == data.loader.row_count
+        )
+
+    def _is_load_repeatable(self, data: EpochData) -> bool:
+        """Return whether another call gives the same rows. Faults change the number of calls."""
+        with _convert_load_errors():
+            reader = RowReader(data.repeat_load(), self.source.engine)
+        former, reader.on_load = data.initial_fingerprints, self.source.on_load
+        current = compute_fingerprints(reader, list(former))
+        return reader.row_count != data.loader.row_count or not list_changed_inputs(former, current)
+
+    def _has_new_ids(self, data: EpochData) -> bool:
+        samples = data.current_list
+        with _convert_load_errors():
+            return bool(samples.ids) and not samples.has_order(self.source.get_sample_ids(data.dataset))
+
+    def _check_ids(self, data: EpochData) -> None:
+        """Refuse ids that `load_validation_dataset` has separated from their rows."""
+        if data.current_list.ids:
+            current = compute_fingerprints(data.loader, list(data.initial_fingerprints))
+            if has_other_samples(data.initial_fingerprints, current) and not self._has_new_ids(data):
+                raise DataError(
+                    "load_validation_dataset reordered the training samples in place, but not their ids; "
+                    "shuffle a copy"
+                )
+
+    def _apply_allocation(self, data: EpochData, allocation: Allocation) -> None:
+        check_former_split(self.source, allocation)
+        samples = self.resolve_list(data, data.current_list, allocation)
+        use_log = self._open_use_log(allocation) if data.needs_use_log else None
+        order = data.order if data.allocation == allocation else self.build_order(allocation)
+        if use_log:
+            use_log.check_dataset(data.loader, samples)
+            if use_log.is_empty:  # A continued run has used the head under an earlier allocation.
+                use_log.add_samples(data.loader, samples, order[: allocation.head_count].tolist())
+        if (listing := data.split_listings.get(allocation.digest)) and samples.ids is None:
+            self.splits.record_reload(listing)
+        data.split_listings.clear()
+        data.committed_list, data.use_log, data.order, data.allocation = samples, use_log, order, allocation
+
+    def _open_use_log(self, allocation: Allocation) -> UseLog:
+        path = self._logs_directory / get_log_name(allocation)
+        open_logs = self._use_log, *(data.use_log for data in self.data_by_epoch.values())
+        self._use_log = next((log for log in open_logs if log and log.path == path), None)
+        if self._use_log is None:
+            delete_old_logs(self._logs_directory, allocation.epoch - 1)
+            self._use_log = UseLog(path, self._is_synced)
+        return self._use_log
+
+
+@contextlib.contextmanager
+def _convert_load_errors() -> Iterator[None]:
+    try:
+        with convert_task_errors("load_dataset"):
+            yield
+    except TaskError as error:
+        if type(error) is not TaskError:
+            raise
+        raise DatasetLoadError(*error.args) from error.__cause__
+
+
+def needs_use_log(dataset: Dataset[Any], ids: Sequence[str] | None) -> bool:
+    """Return whether a client loads each sample of `dataset` a second time, to log its fingerprint."""
+    has_fixed_order = getattr(dataset, "has_fixed_order", False)
+    return not has_fixed_order and (ids is None or has_row_numbers_as_ids(dataset, ids))

@@ -1,0 +1,81 @@
+"""Finds the samples that made a chunk unreadable, and measures whether they belong to a burst."""
+
+import time
+from collections.abc import Iterator
+
+import numpy as np
+
+from gpsl.client.connection.protocol import WindowJob
+from gpsl.client.datasets.open_epochs import EpochData, OpenEpochs
+from gpsl.client.datasets.sample_errors import find_unreadable_ranges, measure_burst
+from gpsl.client.datasets.sample_list import (
+    MISSING_ROW,
+)
+from gpsl.client.passes.chunks import Chunk
+from gpsl.errors import DataError
+from gpsl.model.loading import convert_task_errors
+from gpsl.protocol import client_messages as wire
+
+
+def discard_failed_datasets(epochs: OpenEpochs, job: WindowJob) -> None:
+    """A repeated request lists the samples again, because its missing rows may have been restored."""
+    key = _identify_request(job)
+    for epoch in [epoch for epoch, data in epochs.data_by_epoch.items() if key in data.failed_requests]:
+        epochs.discard_epoch(epoch)
+
+
+def report_unreadable_samples(
+    epochs: OpenEpochs, job: WindowJob, chunks: list[Chunk], cause: Exception
+) -> wire.UnreadableSamples:
+    errors, failures = {}, []
+    chunks = [chunk for chunk in chunks if not chunk.is_preloaded]
+    chunk_errors = [chunk.find_unreadable_rows() for chunk in _iterate_selected_chunks(epochs, chunks)]
+    if is_augmentation := not any(chunk_errors):
+        chunk_errors = [
+            chunk.find_failed_augmentation() for chunk in _iterate_selected_chunks(epochs, chunks)
+        ]
+    for chunk, kinds in zip(chunks, chunk_errors, strict=True):
+        for index, error in kinds.items():
+            errors[chunk.first_row + index] = error
+            failures.append((chunk.data, int(chunk.indices[index])))
+            if (allocation := chunk.data.allocation) and allocation == job.request.head_allocation:
+                heads = epochs.unreadable_heads.setdefault((allocation.epoch, allocation.digest), {})
+                heads[int(chunk.indices[index])] = is_augmentation
+    if not errors:
+        # Every sample is readable alone: the failure was transient, or the labels vary in dtype.
+        if isinstance(cause.__cause__, OSError):
+            raise cause.__cause__
+        with convert_task_errors("loading a batch"):
+            raise cause.__cause__ or cause
+    requested_count = sum(len(chunk.indices) for chunk in chunks)
+    burst_size = 0 if is_augmentation else _measure_burst(epochs, job, failures, requested_count)
+    detail = ", ".join(sorted(set(errors.values())))
+    data = failures[0][0]
+    indices = [index for other, index in failures if other is data and burst_size]
+    ranges = find_unreadable_ranges(data.is_unreadable, data.committed_list.sample_count, indices)
+    return wire.UnreadableSamples(job.request_key, list(errors), detail, burst_size, ranges)
+
+
+def _measure_burst(
+    epochs: OpenEpochs, job: WindowJob, failures: list[tuple[EpochData, int]], requested_count: int
+) -> int:
+    data = epochs.select_epoch(failures[0][0])
+    indices = [index for other, index in failures if other is data]
+    burst_size = measure_burst(data.is_unreadable, data.committed_list.sample_count, indices, requested_count)
+    if not (burst_size or all(epochs.select_epoch(other).is_unreadable(index) for other, index in failures)):
+        raise DataError("samples were unreadable for a moment")  # An outage ended before the probes.
+    if burst_size and data.allocation and MISSING_ROW in data.committed_list.get_rows(np.array(indices)):
+        data.failed_requests.add(_identify_request(job))
+        if time.monotonic() >= data.reload_at:
+            epochs.discard_epoch(data.epoch)
+    return burst_size
+
+
+def _iterate_selected_chunks(epochs: OpenEpochs, chunks: list[Chunk]) -> Iterator[Chunk]:
+    for chunk in chunks:
+        epochs.select_epoch(chunk.data)
+        yield chunk
+
+
+def _identify_request(job: WindowJob) -> tuple[int, int, int]:
+    return job.request.spec.attempt, job.request.spec.window, job.request.revision

@@ -1,0 +1,217 @@
+"""Keeps a dataset without ids from repeating a sample within an epoch, even across a restart.
+
+An index names a sample only while the data keeps its order. So the client logs the fingerprint of every row
+before it sends that row. If an input recurs under another index, the earlier index is loaded again. If that
+still has the input, the two samples are duplicates. Otherwise the sample has moved, and is not sent.
+N uses without a repetition omit none of N samples, so no pass over the whole dataset is needed.
+
+Format 1 is a sequence of `gpsl.storage.records` of equal size, whose payload is `_ENTRY`.
+"""
+
+import hashlib
+import logging
+import os
+import struct
+from collections import defaultdict
+from collections.abc import Iterable, Sequence
+from pathlib import Path
+from typing import Any
+
+import msgspec
+import numpy as np
+import torch
+
+from gpsl.client.datasets.sample_list import SampleList, SampleListChangedError
+from gpsl.client.datasets.sample_loader import SampleLoader, raise_if_host_error
+from gpsl.client.datasets.sample_search import (
+    HASH_BYTES,
+    compute_batch_fingerprints,
+    compute_fingerprints,
+    draw_rows,
+    list_changed_inputs,
+)
+from gpsl.errors import DataError
+from gpsl.ledger.commands import Allocation
+from gpsl.storage.files import LocalFileSystem, create_directory
+from gpsl.storage.records import RECORD_HEADER, encode_record, iterate_records
+
+logger = logging.getLogger(__name__)
+
+USE_LOGS_DIRECTORY_NAME = "used-samples"
+USE_LOG_FORMAT_VERSION = 1
+COMPARED_SAMPLE_COUNT = 16
+_ENTRY = struct.Struct(f"<BI{2 * HASH_BYTES}s")
+"""The format version, an index in the sample list, and its fingerprint."""
+_RECORD_BYTES = RECORD_HEADER.size + _ENTRY.size
+
+
+class SamplesMovedError(SampleListChangedError):
+    def __init__(self) -> None:
+        super().__init__(
+            "samples that this epoch has used now have other indices, so they would be used twice; "
+            "restore the dataset's order, and give the samples ids that are not row numbers"
+        )
+
+
+def get_log_name(allocation: Allocation) -> str:
+    """A reopened epoch may have another order, so it gets another log. `accept-inputs` changes no name."""
+    fields = allocation.digest, allocation.content_probes, allocation.excluded, allocation.head_indices
+    return f"{allocation.epoch}-{hashlib.sha256(msgspec.msgpack.encode(fields)).hexdigest()[:16]}"
+
+
+def delete_old_logs(directory: Path, first_epoch: int) -> None:
+    """Delete the logs of the epochs before `first_epoch`."""
+    for path in directory.glob("*-*"):
+        if (epoch := path.name.partition("-")[0]).isdecimal() and int(epoch) < first_epoch:
+            path.unlink()
+
+
+class UseLog:
+    """The samples that a client has loaded for training under one allocation."""
+
+    def __init__(self, path: Path, is_synced: bool) -> None:
+        self.path, self._is_synced = path, is_synced
+        self._entries = _read_entries(path)
+        self._written_bytes = len(self._entries)
+        self._indices_by_input: dict[bytes, tuple[int, ...]] = {}
+        """Those to load again when the input recurs. Each is loaded once, so duplicates take linear time."""
+        self._refused_indices: Sequence[int] = ()
+
+    @property
+    def is_empty(self) -> bool:
+        return not self._entries
+
+    def check_dataset(self, loader: SampleLoader, samples: SampleList) -> None:
+        """Raise `SamplesMovedError` if a newly loaded dataset cannot continue the epoch.
+
+        After a change of most inputs, such as a new normalization, no input would recur. The used samples
+        must then have kept their labels, and are logged again.
+        """
+        loader.is_random = bool(loader.is_random)
+        entries = [entry[1:] for entry in _ENTRY.iter_unpack(self._entries)]
+        logged, self._indices_by_input = dict[int, bytes](entries), _group_by_input(entries)
+        indices = list(logged)
+        selection = [indices[offset] for offset in draw_rows(range(len(indices)), COMPARED_SAMPLE_COUNT)]
+        current = self._compute_fingerprints(loader, samples, selection, reports_load=True)
+        if 2 * len(list_changed_inputs(logged, current)) > len(current):
+            current = self._compute_fingerprints(loader, samples, indices, reports_load=True)
+            changed = list_changed_inputs(logged, current)
+            if any(logged[index][HASH_BYTES:] != current[index][HASH_BYTES:] for index in changed):
+                raise SamplesMovedError
+            self._add_fingerprints(loader, samples, current)
+        if self._refused_indices:
+            self.add_samples(loader, samples, self._refused_indices)
+            self._refused_indices = ()
+
+    def add_samples(
+        self,
+        loader: SampleLoader,
+        samples: SampleList,
+        indices: Sequence[int],
+        batch: tuple[Any, torch.Tensor] | None = None,
+    ) -> None:
+        """Log the readable ones of `indices`. Raise `SamplesMovedError` if one has had another index.
+
+        `batch` is their result of `load_checked_rows`, which may save a second load.
+        """
+        try:
+            self._add_fingerprints(
+                loader, samples, self._compute_fingerprints(loader, samples, indices, batch)
+            )
+        except SamplesMovedError:
+            self._refused_indices = indices
+            raise
+
+    def save_entries(self) -> None:
+        """Make the added samples durable. Call this before their rows leave the client."""
+        if self._written_bytes == len(self._entries):
+            return
+        if is_new_file := not self.path.exists():
+            self._written_bytes = 0
+            create_directory(self.path.parent.parent)
+            create_directory(self.path.parent)
+        starts = range(self._written_bytes, len(self._entries), _ENTRY.size)
+        with self.path.open("ab") as file:
+            if torn_bytes := file.tell() % _RECORD_BYTES:
+                file.truncate(file.tell() - torn_bytes)
+            file.writelines(encode_record(bytes(self._entries[i : i + _ENTRY.size])) for i in starts)
+            file.flush()
+            if self._is_synced:
+                os.fdatasync(file.fileno())
+                if is_new_file:
+                    LocalFileSystem(self.path.parent).sync("")
+        self._written_bytes = len(self._entries)
+
+    def _add_fingerprints(self, loader: SampleLoader, samples: SampleList, added: dict[int, bytes]) -> None:
+        inputs = {fingerprint[:HASH_BYTES] for fingerprint in added.values()}
+        earlier = {(index, digest) for digest in inputs for index in self._indices_by_input.get(digest, ())}
+        other_indices = sorted({index for index, _ in earlier}.difference(added))
+        current = dict(added)
+        for start in range(0, len(other_indices), loader.chunk_size):
+            reloaded = _reload_as_batch(loader, samples, other_indices[start : start + loader.chunk_size])
+            current |= {i: value for i, value in reloaded.items() if (i, value[:HASH_BYTES]) in earlier}
+        current |= self._compute_fingerprints(loader, samples, [i for i in other_indices if i not in current])
+        if any(current.get(index, b"")[:HASH_BYTES] != digest for index, digest in earlier):
+            if loader.has_outage():
+                raise DataError("no sample of its dataset is readable")
+            raise SamplesMovedError
+        self._indices_by_input.update(_group_by_input(added.items()))
+        for index, fingerprint in added.items():
+            if (index, fingerprint[:HASH_BYTES]) not in earlier:
+                self._entries += _ENTRY.pack(USE_LOG_FORMAT_VERSION, index, fingerprint)
+
+    def _compute_fingerprints(
+        self,
+        loader: SampleLoader,
+        samples: SampleList,
+        indices: Sequence[int],
+        batch: tuple[Any, torch.Tensor] | None = None,
+        reports_load: bool = False,
+    ) -> dict[int, bytes]:
+        """Return them by index. An unreadable row is tried twice, in case its error is transient."""
+        rows = samples.get_rows(np.array(indices, np.int64)).tolist()
+        by_row = (
+            compute_batch_fingerprints(loader, rows, batch) if batch and loader.is_random is False else {}
+        )
+        for _ in range(2):
+            if missing_rows := [row for row in rows if row not in by_row]:
+                by_row |= compute_fingerprints(loader, missing_rows, reports_load=reports_load)
+        return {index: by_row[row] for index, row in zip(indices, rows, strict=True) if row in by_row}
+
+
+def _reload_as_batch(loader: SampleLoader, samples: SampleList, indices: list[int]) -> dict[int, bytes]:
+    """Return the fingerprints of `indices` from one load, or none if they are few, random or unreadable.
+
+    In a table with many equal rows, nearly every sample is loaded again, and single loads would dominate.
+    """
+    if loader.is_random is not False or len(indices) <= COMPARED_SAMPLE_COUNT:
+        return {}
+    rows = samples.get_rows(np.array(indices, np.int64))
+    try:
+        by_row = compute_batch_fingerprints(loader, rows.tolist(), loader.load_rows(rows, "fingerprint"))
+    except Exception as error:
+        raise_if_host_error(error)
+        return {}
+    return {index: by_row[row] for index, row in zip(indices, rows.tolist(), strict=True) if row in by_row}
+
+
+def _group_by_input(fingerprints: Iterable[tuple[int, bytes]]) -> dict[bytes, tuple[int, ...]]:
+    """Return the indices of each input digest as a tuple, which the garbage collector does not traverse."""
+    groups = defaultdict[bytes, list[int]](list)
+    for index, fingerprint in fingerprints:
+        groups[fingerprint[:HASH_BYTES]].append(index)
+    return {digest: tuple(indices) for digest, indices in groups.items()}
+
+
+def _read_entries(path: Path) -> bytearray:
+    """A damaged record loses only its own entry."""
+    content = memoryview(path.read_bytes() if path.exists() else b"")
+    records = (content[start : start + _RECORD_BYTES] for start in range(0, len(content), _RECORD_BYTES))
+    entries = bytearray()
+    for record in records:
+        entries += next(iterate_records(record), b"")
+    if damaged_count := len(content) // _RECORD_BYTES - len(entries) // _ENTRY.size:
+        logger.warning(
+            "%s has %d damaged records; a reordering may repeat their samples", path, damaged_count
+        )
+    return entries

@@ -1,0 +1,1 @@
+"""The client half's forward and backward passes."""

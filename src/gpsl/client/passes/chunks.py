@@ -1,0 +1,164 @@
+"""Splits the rows of a request into chunks, and loads a chunk for training."""
+
+import contextlib
+import itertools
+import logging
+import math
+from collections.abc import Iterable, Iterator
+from typing import Any, NamedTuple
+
+import numpy as np
+import torch
+
+from gpsl.client.datasets.open_epochs import EpochData, OpenEpochs
+from gpsl.client.datasets.sample_loader import (
+    SampleModifiedError,
+    describe_sample_error,
+    raise_if_host_error,
+)
+from gpsl.client.passes.inputs import measure_magnitude
+from gpsl.client.passes.pass_cache import ChunkKey
+from gpsl.data.pixel_digests import ImageSize, PixelCollector
+from gpsl.errors import DataError
+from gpsl.ledger.commands import Allocation
+from gpsl.model.loading import describe_exception
+from gpsl.protocol import client_messages as wire
+from gpsl.sampling.draws import Array
+from gpsl.sampling.permutation import (
+    INDEX_DTYPE,
+)
+
+logger = logging.getLogger(__name__)
+
+
+class Chunk(NamedTuple):
+    data: EpochData
+    key: ChunkKey
+    first_row: int
+    indices: Array
+
+    @property
+    def dataset_rows(self) -> Array:
+        return self.data.committed_list.get_rows(self.indices)
+
+    @property
+    def batch_key(self) -> tuple[ChunkKey, bytes]:
+        return self.key, self.indices.tobytes()
+
+    @property
+    def is_preloaded(self) -> bool:
+        return bool(self.data.tail_batches) and self.batch_key in self.data.tail_batches
+
+    def find_unreadable_rows(self) -> dict[int, str]:
+        return self.data.loader.find_unreadable_rows(
+            self.dataset_rows, lambda row: self.data.committed_list.describe_sample(self.indices[row])
+        )
+
+    def find_failed_augmentation(self) -> dict[int, str]:
+        if (failure := self.data.loader.find_failed_augmentation(self.dataset_rows, *self.key)) is None:
+            return {}
+        row, error = failure
+        name = self.data.committed_list.describe_sample(self.indices[row])
+        logger.warning("%s is unreadable in window %d: %s", name, self.key[0], describe_exception(error))
+        return {row: describe_sample_error(error)}
+
+
+class UnreadableChunkError(Exception):
+    pass
+
+
+class InputOutlierError(Exception):
+    def build_report(self, spec: wire.WindowSpec) -> wire.InputOutlier:
+        """The exact value is one sample's, so only the client's own log has it."""
+        quantity, magnitude, limit = self.args
+        logger.warning(
+            "window %d: the %s reach %g, above the limit of %g", spec.window, quantity, magnitude, limit
+        )
+        power_of_ten = float(f"1e{math.ceil(math.log10(magnitude))}")
+        return wire.InputOutlier(spec.attempt, spec.window, power_of_ten, limit, quantity)
+
+
+def split_request(epochs: OpenEpochs, request: wire.ForwardRequest, first_row: int = 0) -> list[Chunk]:
+    positions = np.frombuffer(request.positions, INDEX_DTYPE)
+    head_start = len(positions) - (request.head_allocation.head_count if request.head_allocation else 0)
+    chunks: list[Chunk] = []
+    for allocation, start, stop in (
+        (request.allocation, 0, head_start - request.substitute_count),
+        (request.allocation, head_start - request.substitute_count, head_start),
+        (request.head_allocation, head_start, len(positions)),
+    ):
+        if allocation and start < stop:
+            part = positions[start:stop]
+            chunks += split_positions(epochs, allocation, part, request.spec.window, len(chunks), start)
+    return [chunk for chunk in chunks if chunk.first_row >= first_row]
+
+
+def split_positions(
+    epochs: OpenEpochs,
+    allocation: Allocation,
+    positions: Array,
+    window: int,
+    first_chunk: int = 0,
+    first_row: int = 0,
+) -> list[Chunk]:
+    """`first_chunk` and `first_row` are the indices in their request at which `positions` begin."""
+    data, client = epochs.open_allocation(allocation), epochs.source.client_index
+    size = data.loader.chunk_size
+    return [
+        Chunk(data, (window, client, index), first_row + start, data.order[positions[start : start + size]])
+        for index, start in enumerate(range(0, len(positions), size), first_chunk)
+    ]
+
+
+def preload_tail(epochs: OpenEpochs, allocation: Allocation, positions: Array, window: int) -> None:
+    """Keep an epoch's part of the boundary step, so that it can be served after the next epoch has loaded.
+
+    A chunk that fails is left to the step's request, which reports it.
+    """
+    for chunk in split_positions(epochs, allocation, positions, window):
+        images = chunk.data.tail_images.setdefault(chunk.batch_key, {})
+        with contextlib.suppress(UnreadableChunkError, InputOutlierError), prefetch_chunks([chunk]):
+            chunk.data.tail_batches[chunk.batch_key] = load_chunk(epochs, chunk, images)
+
+
+def load_chunk(epochs: OpenEpochs, chunk: Chunk, images: dict[int, ImageSize]) -> tuple[Any, torch.Tensor]:
+    """Return the checked inputs and labels of `chunk`, and add its pixel digests to `images`."""
+    data = chunk.data
+    batch = data.tail_batches[chunk.batch_key] if chunk.is_preloaded else None
+    loader = (data if batch else epochs.select_epoch(data)).loader
+    assert data.allocation
+    try:
+        with PixelCollector() as digests:
+            inputs, labels = batch or loader.load_checked_rows(chunk.dataset_rows, *chunk.key)
+        images.update(data.tail_images[chunk.batch_key] if batch else digests)
+        magnitude = measure_magnitude(inputs)
+        label_magnitude = measure_magnitude(loader.check_labels(labels))
+    except SampleModifiedError:
+        raise
+    except Exception as error:
+        raise_if_host_error(error)
+        raise UnreadableChunkError from error
+    if digests and not batch:
+        epochs.splits.record_loaded_rows(loader.dataset, chunk.dataset_rows, digests)
+    if loader.layout is None:
+        epochs.discard_epoch(data.epoch)
+        raise DataError("the dataset became readable after it was loaded; it will be loaded again")
+    if (limit := data.allocation.max_input_magnitude) and magnitude > limit:
+        raise InputOutlierError("inputs", magnitude, limit)
+    # If the probes found too few nonzero labels for a median, each label is compared.
+    label_magnitude = data.label_magnitude or label_magnitude * labels.is_floating_point()
+    if (limit := data.allocation.max_label_magnitude) and label_magnitude > limit:
+        raise InputOutlierError("labels", label_magnitude, limit)
+    if data.use_log and not batch:
+        data.use_log.add_samples(loader, data.committed_list, chunk.indices.tolist(), (inputs, labels))
+    return inputs, labels
+
+
+@contextlib.contextmanager
+def prefetch_chunks(chunks: Iterable[Chunk]) -> Iterator[None]:
+    chunks = (chunk for chunk in chunks if not chunk.is_preloaded)
+    with contextlib.ExitStack() as stack:
+        for loader, group in itertools.groupby(chunks, lambda chunk: chunk.data.loader):
+            rows = itertools.chain.from_iterable(chunk.dataset_rows for chunk in list(group))
+            stack.enter_context(loader.prefetch_rows(rows))
+        yield

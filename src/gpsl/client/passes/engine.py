@@ -1,0 +1,403 @@
+"""The client half's forward and backward passes. Clients in one process share one engine.
+
+A backward pass uses its forward pass's autograd graph if the cache had space for it. That graph refers to the
+model's parameters, so their values are loaded again first. Otherwise it repeats the forward pass with the
+same weights, inputs and random state, and verifies by a checksum that it reproduced the activations.
+"""
+
+import contextlib
+import functools
+import time
+from collections.abc import Iterable, Iterator
+from typing import Any
+
+import torch
+from torch.utils._pytree import tree_map_only
+
+from gpsl.client.checks.backward_check import check_backward_independence
+from gpsl.client.checks.extreme_draws import ExtremeDraws
+from gpsl.client.checks.model_check import (
+    RunPass,
+    build_mixing_error,
+    build_mutation_error,
+    check_auxiliary_losses,
+    check_gradient_hooks,
+    check_repeatability,
+    check_sample_independence,
+    disable_training_mode,
+    has_different_row,
+    has_previous_row_gradient,
+    replace_elementwise_noise,
+)
+from gpsl.client.checks.server_values import ServerValueGuard
+from gpsl.client.checks.split_check import check_split_model
+from gpsl.client.passes.graph_retention import is_graph_reusable, measure_graph_bytes
+from gpsl.client.passes.pass_cache import ChunkKey, PassCache, RetainedGraph, count_input_bytes
+from gpsl.client.passes.row_selection import has_row_count, select_rows
+from gpsl.errors import PASS_MISMATCH, DataError, TaskError
+from gpsl.ledger.layout import Layout, RowType
+from gpsl.model.client_definition import compute_definition_digest
+from gpsl.model.determinism import order_cpu_kernels
+from gpsl.model.gradients import compute_gradient
+from gpsl.model.loading import build_client_model, get_trainable_parameters, load_task
+from gpsl.model.precision import run_client_model
+from gpsl.model.private_generators import PrivateGenerators
+from gpsl.model.randomness import sample_generators, save_generators, seed_generators
+from gpsl.model.splitting.model_part import list_model_parts
+from gpsl.model.tensors import (
+    WeightsCodec,
+    decode_row_parts,
+    encode_rows,
+    get_row_type,
+)
+from gpsl.protocol.checksum import CHECKSUM_SLICE_BYTES, compute_checksum, split_bytes
+from gpsl.settings import RunSettings
+from gpsl.working_directory import RestoringDirectory
+
+MIN_RETAINED_PASS_S = 0.005
+"""A forward pass of less CPU time is not worth the memory of its graph."""
+RANDOM_STATE_COUNT = 48
+"""A random layer may mix samples only in some passes, and half the permutations of two rows move neither."""
+RARE_BRANCH_STATE_COUNT = 12
+
+
+class PassMismatchError(TaskError, DataError):
+    """Two passes over one chunk differ, so a gradient would belong to other activations."""
+
+
+def _count_slice_rows(outputs: torch.Tensor) -> int:
+    return max(1, len(outputs) * CHECKSUM_SLICE_BYTES // outputs.nbytes)
+
+
+class _PassChecksums:
+    """The checksums of the latest attempt's activations whose window has not committed."""
+
+    def __init__(self) -> None:
+        self._attempt = 0
+        self._checksums: dict[tuple[int, ChunkKey], bytes] = {}
+
+    def verify_activations(self, attempt: int, key: ChunkKey, slices: Iterable[memoryview]) -> None:
+        """Record the chunk's first pass, and compare each later one with it."""
+        if attempt > self._attempt:
+            self._attempt, self._checksums = attempt, {}
+        checksum = compute_checksum(slices)
+        if self._checksums.setdefault((attempt, key), checksum) != checksum:
+            raise PassMismatchError(
+                f"{PASS_MISMATCH} of window {key[0]} gave different activations: a sample "
+                "changed between them, or the dataset or the client model keeps state or creates an "
+                "unseeded generator"
+            )
+
+    def combine_checksums(self, keys: list[ChunkKey]) -> bytes:
+        checksums = b"".join(self._checksums.get((self._attempt, key), b"") for key in keys)
+        return checksums if len(keys) <= 1 else compute_checksum([memoryview(checksums)])
+
+    def discard_checksum(self, key: ChunkKey) -> None:
+        self._checksums.pop((self._attempt, key), None)
+
+    def discard_windows(self, window_count: int) -> None:
+        self._checksums = {key: value for key, value in self._checksums.items() if key[1][0] >= window_count}
+
+
+class ClientEngine:
+    def __init__(self, settings: RunSettings, device: torch.device, cache: PassCache | None = None) -> None:
+        self.settings = settings
+        self.training = settings.training
+        self.departure_timeout_s = settings.cluster.departure_timeout_s
+        self.has_independent_seeds = settings.has_independent_seeds
+        self.device = device
+        torch.set_num_threads(self.training.client_threads)
+        order_cpu_kernels(self.training.client_threads, device)
+        self.task = load_task(settings)
+        self.server_values = ServerValueGuard(self.task)
+        self.task_generators = PrivateGenerators(self.task)
+        self.unseeded_generator_paths: list[str] = []
+        if self.has_independent_seeds:
+            self.unseeded_generator_paths = self.task_generators.find_unseeded_paths(
+                lambda: load_task(settings)
+            )
+        self.last_loaded_epoch: int | None = None
+        """That of the last `load_dataset` call on `task`, for any client."""
+        self.load_count = 0
+        self.client_indices: set[int] = set()
+        """The clients that use `task`. Only a simulation has several."""
+        self.modified_dataset_types: set[type] = set()
+        """Those whose loading has changed a stored sample, which `task` may have cached."""
+        self.loaded_clients: set[int] = set()
+        """The clients whose `load_dataset` has run on `task`, with no attribute overwritten since."""
+        self.output_shape: tuple[int, ...] = ()
+        """That of one row in the last forward or validation pass."""
+        self.cache = cache or PassCache(may_grow=False)
+        self._graph_bytes_per_input_byte = 0.0
+        """0 if no graph is retained."""
+        self._checksums = _PassChecksums()
+        self._committed_window_count = 0
+        self._model = build_client_model(self.task, self.training.seed, device)
+        self._builder_directory = RestoringDirectory()
+        self.unseeded_generator_paths += self.task_generators.add_new_generators(self.task)
+        self._parameters = get_trainable_parameters(self._model)
+        self._codec = WeightsCodec(self._model)
+        self._initial_weights = memoryview(self._codec.encode_weights())
+        self._model_generators = PrivateGenerators(self._model)
+        self.is_model_checked = False
+        self._duplicates_single_row = False
+        """Set for a model that needs two rows, as one that calls `squeeze()` does."""
+        self.fingerprint = compute_definition_digest(self.task, self._model)
+
+    @contextlib.contextmanager
+    def forbid_weight_changes(self, method_name: str) -> Iterator[None]:
+        """Each pass loads the committed weights, which would silently undo such a change."""
+        self._codec.load_weights(self._initial_weights)
+        yield
+        if name := self._codec.find_changed_tensor(self._initial_weights):
+            raise TaskError(
+                f"{method_name} changed the client model's {name!r}, which all clients share; set it in "
+                "build_client_model, or keep a client's own values in its dataset"
+            )
+
+    @contextlib.contextmanager
+    def shift_parameters(self) -> Iterator[None]:
+        """Change every trainable parameter, as a step of training would."""
+        for parameter in self._parameters:
+            parameter.data.add_(torch.rand_like(parameter))
+        try:
+            yield
+        finally:
+            self._codec.load_weights(self._initial_weights)
+
+    def measure_layout(self, inputs: Any, labels: torch.Tensor) -> Layout:
+        outputs = self._run_probe(inputs)
+        if not isinstance(outputs, torch.Tensor) or not outputs.is_floating_point():
+            raise TaskError("the client model must return one floating-point tensor")
+        if outputs.shape[:1] != labels.shape[:1] or outputs.numel() == 0 or labels.numel() == 0:
+            raise TaskError(
+                f"the client model returned shape {list(outputs.shape)} for labels of shape "
+                f"{list(labels.shape)}; both need one non-empty row for each sample"
+            )
+        row_type = get_row_type(outputs)
+        return Layout(
+            RowType(self.training.activation_dtype, row_type.shape),
+            get_row_type(labels),
+            row_type.dtype,
+            self.training.gradient_dtype,
+        )
+
+    def check_model(self, inputs: Any, other_inputs: Any, further_pairs: Iterable[Any] = ()) -> None:
+        """Refuse a model that split training would change. The batches share the first of two samples."""
+        check_repeatability(self._model, self._run_probe, inputs)
+        is_random = self._draws_random_numbers(inputs)
+        for index in range(RANDOM_STATE_COUNT if is_random else 1):
+            self._check_independence(
+                functools.partial(self._run_probe, key=(0, 0, index)), inputs, other_inputs
+            )
+        if is_random:
+            self._check_rare_branches(inputs, other_inputs)
+        for pair in (other_inputs, *further_pairs):
+            self._check_sample_pair(pair)
+        self._duplicates_single_row |= has_row_count(inputs, 2) and not self._accepts_single_row(inputs)
+        check_gradient_hooks(self._model)
+        run_pass = functools.partial(self._run_model, self._initial_weights, key=(0, 0, 0))
+        check_auxiliary_losses(self._model, self.task, run_pass, inputs)
+        check_backward_independence(run_pass, self._parameters, inputs, other_inputs)
+        if list_model_parts(self._model):
+            with self._builder_directory:
+                check_split_model(self.settings, other_inputs)
+        self.is_model_checked = True
+        if self.device.type == "cpu" and self._parameters:  # An accelerator has less memory and more speed.
+            self._probe_graph(inputs, other_inputs)
+
+    def _check_independence(self, run_pass: RunPass, inputs: Any, other_inputs: Any) -> None:
+        """With packed sequences, the other samples decide which random numbers a sample's dropout gets."""
+        try:
+            check_sample_independence(run_pass, inputs, other_inputs)
+        except TaskError:
+            for is_inverted in (False, True):
+                with replace_elementwise_noise(self._model, is_inverted):
+                    check_sample_independence(run_pass, inputs, other_inputs)
+
+    def _depends_on_previous_row(self, batches: list[Any]) -> bool:
+        """The first sample may shift the second's random numbers, so a random pass needs other evidence."""
+        if not has_different_row(self._run_probe, batches, 1):
+            return False
+        if not any(map(self._draws_random_numbers, batches)):
+            return True
+        run_pass = functools.partial(self._run_model, self._initial_weights, key=(0, 0, 0))
+        if any(has_previous_row_gradient(run_pass, batch) for batch in batches):
+            return True
+        with disable_training_mode(self._model.modules()), contextlib.suppress(Exception):
+            is_random = any(map(self._draws_random_numbers, batches))
+            return not is_random and has_different_row(self._run_probe, batches, 1)
+        return False
+
+    def _check_rare_branches(self, inputs: Any, other_inputs: Any) -> None:
+        """Refuse a model that mixes samples if a uniform random number is very low or very high."""
+        for draws in map(ExtremeDraws, (False, True)):
+            for index in range(RARE_BRANCH_STATE_COUNT):
+                run_probe = functools.partial(self._run_probe, key=(0, 0, index))
+                try:
+                    self._check_independence(
+                        functools.partial(draws.run_pass, run_probe), inputs, other_inputs
+                    )
+                except TaskError:
+                    raise
+                except Exception:  # The step that takes such a branch reports it.
+                    break
+                if not draws.draw_count:
+                    return
+
+    def _check_sample_pair(self, inputs: Any) -> None:
+        """Refuse a model in which either of the two samples affects the other, as the longer sequence may."""
+        for row in (0, 1) if has_row_count(inputs, 2) else ():
+            batches = (select_rows(inputs, 2, [row, other_row]) for other_row in (0, 1))
+            try:
+                self._check_independence(self._run_probe, *batches)
+                if self._depends_on_previous_row([select_rows(inputs, 2, [first, row]) for first in (0, 1)]):
+                    raise build_mixing_error()
+            except TaskError:
+                raise
+            except Exception:  # The step that uses such a sample reports it.
+                return
+
+    def _accepts_single_row(self, inputs: Any) -> bool:
+        shape = self._run_probe(inputs)[:1].shape
+        try:
+            return self._run_probe(select_rows(inputs, 2, [0])).shape == shape
+        except Exception:
+            return False
+
+    def discard_windows(self, window_count: int) -> None:
+        """Release the checksums of the first `window_count` windows, which have committed."""
+        if window_count > self._committed_window_count:
+            self._committed_window_count = window_count
+            self._checksums.discard_windows(window_count)
+
+    def discard_chunks(self, keys: Iterable[ChunkKey]) -> None:
+        """The next forward pass of each chunk may have other samples."""
+        for key in keys:
+            self._checksums.discard_checksum(key)
+
+    def combine_checksums(self, keys: list[ChunkKey]) -> bytes:
+        """Return one checksum of the chunks' activations in the latest attempt; empty without a chunk."""
+        return self._checksums.combine_checksums(keys)
+
+    def run_forward(
+        self, weights: memoryview, inputs: Any, key: ChunkKey, attempt: int | None = None
+    ) -> memoryview:
+        """Return the activations. With `attempt`, that attempt's backward pass must reproduce them."""
+        self.server_values.check_violation()
+        started_at = time.thread_time()
+        # PyTorch chooses some kernels by `requires_grad`, so both passes run in the same mode.
+        with torch.set_grad_enabled(attempt is not None):
+            outputs = self._run_model(weights, inputs, key)
+            activations = self._encode_activations(outputs)
+        self.output_shape = tuple(outputs.shape[1:])
+        self._check_weights(weights)
+        if attempt is not None:
+            slice_bytes = _count_slice_rows(outputs) * len(activations) // len(outputs)
+            self._checksums.verify_activations(attempt, key, split_bytes(activations, slice_bytes))
+            if time.thread_time() - started_at >= MIN_RETAINED_PASS_S and (
+                graph_bytes := round(self._graph_bytes_per_input_byte * count_input_bytes(inputs))
+            ):
+                graph = RetainedGraph(inputs, outputs, save_generators())
+                self.cache.put_graph(attempt, key, graph, graph_bytes)
+        return activations
+
+    def run_validation(self, weights: memoryview, inputs: Any) -> memoryview:
+        """`eval()` follows the loading of the weights, because it may merge adapters or fill a cache."""
+        versions = [parameter._version for parameter in self._model.parameters()]
+        self._codec.load_weights(self._codec.get_validation_weights(weights))
+        self._model.eval()
+        try:
+            with torch.no_grad():
+                outputs = self._run_loaded_model(inputs, (0, 0, 0))
+            self.output_shape = tuple(outputs.shape[1:])
+            return self._encode_activations(outputs)
+        finally:
+            self._model.train()
+            if versions != [parameter._version for parameter in self._model.parameters()]:
+                self._graph_bytes_per_input_byte = 0.0  # Autograd would refuse the retained graphs.
+
+    def run_backward(
+        self,
+        weights: memoryview,
+        inputs: Any,
+        key: ChunkKey,
+        activation_gradients: memoryview | list[memoryview],
+        layout: Layout,
+        attempt: int | None = None,
+    ) -> torch.Tensor:
+        """Return the concatenated float32 gradients of the trainable parameters."""
+        if not self._parameters:
+            return torch.empty(0)
+        if attempt is None:
+            outputs = self._run_model(weights, inputs, key)
+        else:
+            outputs = self._restore_forward_pass(weights, inputs, key, attempt)
+        parts = activation_gradients if isinstance(activation_gradients, list) else [activation_gradients]
+        output_gradients = decode_row_parts(parts, layout.activation_gradient, outputs)
+        return compute_gradient(outputs, output_gradients, self._parameters)
+
+    def _restore_forward_pass(
+        self, weights: memoryview, inputs: Any, key: ChunkKey, attempt: int
+    ) -> torch.Tensor:
+        if (graph := self.cache.pop_graph(attempt, key, inputs)) and self._graph_bytes_per_input_byte:
+            self._codec.load_weights(weights)
+            graph.restore_generators()
+            return graph.outputs
+        outputs = self._run_model(weights, inputs, key)
+        row_count = _count_slice_rows(outputs)
+        slices = outputs.detach().split(row_count) if row_count < len(outputs) else [outputs]
+        self._checksums.verify_activations(attempt, key, map(self._encode_activations, slices))
+        return outputs
+
+    def _probe_graph(self, inputs: Any, other_inputs: Any) -> None:
+        run_pass = functools.partial(self._run_model, self._initial_weights, inputs, (0, 0, 0))
+        run_other_pass = functools.partial(self._run_model, self._initial_weights, other_inputs, (1, 0, 0))
+        # Autograd raises for an overwritten tensor, and for one without a storage. Training reports the rest.
+        with contextlib.suppress(Exception), torch.enable_grad():
+            input_bytes = count_input_bytes(inputs)
+            if input_bytes and is_graph_reusable(self._model, run_pass, run_other_pass):
+                self._graph_bytes_per_input_byte = measure_graph_bytes(self._model, run_pass) / input_bytes
+
+    def _run_probe(self, inputs: Any, key: ChunkKey = (0, 0, 0)) -> torch.Tensor:
+        with torch.no_grad():
+            outputs = self._run_model(self._initial_weights, inputs, key)
+        self._check_weights(self._initial_weights)
+        return outputs
+
+    def _run_model(self, weights: memoryview, inputs: Any, key: ChunkKey) -> torch.Tensor:
+        self._codec.load_weights(weights)
+        return self._run_loaded_model(inputs, key)
+
+    def _run_loaded_model(self, inputs: Any, key: ChunkKey) -> torch.Tensor:
+        if self._duplicates_single_row and has_row_count(inputs, 1):
+            return self._run_loaded_model(select_rows(inputs, 1, [0, 0]), key)[:1]
+        self._seed_pass(key)
+        outputs: torch.Tensor = run_client_model(
+            self._model, self._copy_to_device(inputs), self.training, self.device
+        )
+        return outputs
+
+    def _seed_pass(self, key: ChunkKey) -> None:
+        keys = (self.training.seed, "client pass", *key)
+        seed_generators(self.device, *keys)
+        self._model_generators.seed_all(*keys)
+
+    def _draws_random_numbers(self, inputs: Any) -> bool:
+        self._seed_pass((0, 0, 0))
+        states = sample_generators(self.device), self._model_generators.encode_states()
+        self._run_probe(inputs)
+        return states != (sample_generators(self.device), self._model_generators.encode_states())
+
+    def _check_weights(self, weights: memoryview) -> None:
+        if name := self._codec.find_changed_tensor(weights):
+            raise build_mutation_error(name)
+
+    def _encode_activations(self, outputs: torch.Tensor) -> memoryview:
+        return encode_rows(outputs, self.training.activation_dtype)
+
+    def _copy_to_device(self, inputs: Any) -> Any:
+        """Copy even on the CPU: an in-place first layer must not change the inputs of the backward pass."""
+        if isinstance(inputs, torch.Tensor):
+            return inputs.to(self.device, copy=True)
+        return tree_map_only(torch.Tensor, self._copy_to_device, inputs)

@@ -1,0 +1,1 @@
+"""Serves validation rows, and excludes the samples that may have been trained on."""

@@ -1,0 +1,146 @@
+"""Decides which validation samples cannot have been trained on. It does no I/O.
+
+A history has one generation for each listing of a client's two datasets. A sample that moves into validation
+must leave the training data, whatever its keys are before and after. So a listing admits a validation key if:
+- it is not a training sample now, and no training list has had its key or its group, and
+- every training key that has appeared since its last admission is still there. For a new key that means all.
+The second rule is waived where the content of each removed sample is known, and is compared instead.
+"""
+
+from collections.abc import Sequence
+from typing import Self
+
+import msgspec
+import numpy as np
+from msgspec.structs import replace
+
+from gpsl.client.datasets.sample_keys import INPUT_FORMAT, UNREADABLE_KEY, SampleIds
+from gpsl.client.validation.split_listing import KeyKind, SplitListing
+from gpsl.protocol.validation_skips import SkipCause
+from gpsl.sampling.draws import Array
+
+MAX_REMOVED_INPUT_FRACTION = 0.1
+"""If more inputs are gone, the transform may have changed, and then no input identifies its sample."""
+_TRAINED_DTYPE = np.dtype([("key", "<u8"), ("generation", "<i4"), ("stem", "<u8"), ("format", "u1")])
+_ADMITTED_DTYPE = np.dtype([("key", "<u8"), ("generation", "<i4")])
+
+
+class SplitHistory(msgspec.Struct, frozen=True):
+    steps: tuple[int, ...] = ()
+    """For each generation, the steps before its training samples can be used."""
+    encoded_trained: bytes = b""
+    encoded_admitted: bytes = b""
+    encoded_groups: bytes = b""
+    encoded_listed_keys: bytes = b""
+    """The validation keys of the last generation."""
+    kind: KeyKind | None = None
+    """None until a listing has had validation samples."""
+    problem: SkipCause | None = None
+    has_all_pixels: bool = True
+    """Whether `TrainedImages` has covered all generations."""
+
+    @classmethod
+    def from_unknown_past(cls, training: SampleIds | None) -> Self:
+        """Begin after training of which no keys are stored. `training`, if any, contains all its samples."""
+        training = training or SampleIds.from_keys(np.array([UNREADABLE_KEY], np.uint64))
+        return cls((-1,), _merge_rows(_build_trained_rows(training, 0)), has_all_pixels=False)
+
+    @classmethod
+    def from_earlier_runs(cls, histories: Sequence["SplitHistory"], listing: SplitListing) -> Self:
+        """Return one generation with everything that `histories` have trained, and what they all admit."""
+        if not histories:
+            return cls()
+        known = SampleIds.from_keys(np.concatenate([history._admitted["key"] for history in histories]))
+        candidates = SampleIds(*map(np.concatenate, zip(known, listing.validation, strict=True)))
+        masks = [history._find_untrained(candidates, listing.training) for history in histories]
+        trained = np.concatenate([history._trained for history in histories])
+        trained["generation"] = 0
+        return cls(
+            (-1,),
+            _merge_rows(trained),
+            _merge_rows(_build_admitted_rows(candidates.keys[np.all(masks, axis=0)], 0)),
+            np.unique(np.concatenate([history._trained_groups for history in histories])).tobytes(),
+            has_all_pixels=all(history.has_all_pixels for history in histories),
+        )
+
+    @property
+    def _trained(self) -> Array:
+        """Each training key, with the first generation that had it."""
+        return np.frombuffer(self.encoded_trained, _TRAINED_DTYPE)
+
+    @property
+    def _admitted(self) -> Array:
+        """Each validation key, with the last generation that admitted it."""
+        return np.frombuffer(self.encoded_admitted, _ADMITTED_DTYPE)
+
+    @property
+    def _trained_groups(self) -> Array:
+        return np.frombuffer(self.encoded_groups, "<u8")
+
+    def add_listing(self, listing: SplitListing, step: int) -> Self:
+        generation, keys = len(self.steps), listing.validation.keys
+        is_admitted = self._find_untrained(listing.validation, listing.training) & ~listing.is_overlapping
+        is_admitted &= ~np.isin(listing.validation_groups, self._trained_groups)
+        return replace(
+            self,
+            steps=(*self.steps, step),
+            encoded_trained=_merge_rows(self._trained, _build_trained_rows(listing.training, generation)),
+            encoded_admitted=_merge_rows(_build_admitted_rows(keys[is_admitted], generation), self._admitted),
+            encoded_groups=np.union1d(self._trained_groups, listing.training_groups).tobytes(),
+            encoded_listed_keys=keys.tobytes(),
+            kind=listing.kind if listing.validation_reader else self.kind,
+            problem=listing.problem if listing.validation_reader else None,
+        )
+
+    def add_past_admissions(self, keys: Array) -> Self:
+        """`keys` are known to be untrained in the first generation, that of `from_unknown_past`."""
+        return replace(self, encoded_admitted=_merge_rows(self._admitted, _build_admitted_rows(keys, 0)))
+
+    def find_admitted(self, keys: Array, step: float) -> Array:
+        """Return the mask of the `keys` that the first `step` steps have not trained on."""
+        generation = sum(first_step < step for first_step in self.steps) - 1
+        return np.isin(keys, self._admitted["key"][self._admitted["generation"] >= generation])
+
+    def has_listed(self, keys: Array) -> bool:
+        return bool(np.isin(keys, np.frombuffer(self.encoded_listed_keys, "<u8")).all())
+
+    def has_only_grown(self, training: SampleIds) -> bool:
+        return not len(self._list_removed(training))
+
+    def _list_removed(self, training: SampleIds) -> Array:
+        return self._trained[~np.isin(self._trained["key"], training.keys)]
+
+    def _find_untrained(self, samples: SampleIds, training: SampleIds) -> Array:
+        is_untrained: Array = ~np.isin(samples.keys, self._trained["key"]) & (samples.keys != UNREADABLE_KEY)
+        if len(removed := self._list_removed(training)):
+            is_current = self._admitted["generation"] >= removed["generation"].max()
+            is_kept = np.isin(samples.keys, self._admitted["key"][is_current])
+            is_untrained &= is_kept | self._find_comparable(samples, removed)
+        return is_untrained
+
+    def _find_comparable(self, samples: SampleIds, removed: Array) -> Array:
+        """Return the mask of the `samples` whose content would show that they are `removed` ones."""
+        sample_format, is_known = removed["format"][0], self.has_all_pixels
+        if sample_format == INPUT_FORMAT:
+            is_known = len(removed) <= MAX_REMOVED_INPUT_FRACTION * len(self._trained)
+        is_known &= bool(sample_format and (removed["format"] == sample_format).all())
+        mask: Array = (samples.formats == sample_format) & ~np.isin(samples.stems, removed["stem"])
+        return mask & is_known
+
+
+def _build_trained_rows(samples: SampleIds, generation: int) -> Array:
+    rows = np.empty(len(samples.keys), _TRAINED_DTYPE)
+    rows["key"], rows["stem"], rows["format"], rows["generation"] = *samples, generation
+    return rows
+
+
+def _build_admitted_rows(keys: Array, generation: int) -> Array:
+    rows = np.empty(len(keys), _ADMITTED_DTYPE)
+    rows["key"], rows["generation"] = keys, generation
+    return rows
+
+
+def _merge_rows(*parts: Array) -> bytes:
+    """Encode the first row of each key."""
+    rows = np.concatenate(parts)
+    return bytes(rows[np.unique(rows["key"], return_index=True)[1]].tobytes())

@@ -1,0 +1,188 @@
+"""Lists the keys of a client's training and validation samples, and finds those that may be in both.
+
+The first of these that applies to the two datasets excludes an overlap:
+- `declaration`: the validation dataset has `is_held_out = True`, and they are no `Subset`s of one base.
+- `ids`: both have sample ids. For `Subset`s of one base (`base_ids`), a part of it may reuse another's ids.
+  Separate datasets that number their rows from the same start count as having none.
+- `base_indices`: both are `Subset`s of one base. A validation sample's key is its input, as rows can shift.
+- `inputs`: neither has random inputs, few samples share theirs, and all of them are compared.
+If none applies, every validation sample may be a training sample.
+"""
+
+import dataclasses
+import hashlib
+import os
+from typing import Any, Literal
+
+import numpy as np
+from torch.utils.data import Dataset
+
+from gpsl.client.datasets.dataset_layers import has_row_numbers_as_ids
+from gpsl.client.datasets.dataset_source import DatasetSource
+from gpsl.client.datasets.row_reader import MIN_BASE_TIMEOUT_S, RowReader
+from gpsl.client.datasets.sample_keys import (
+    UNREADABLE_KEY,
+    SampleIds,
+    SlowDatasetError,
+    compute_input_keys,
+    contains_held_out_dataset,
+    find_base,
+    hash_texts,
+    is_held_out,
+    iterate_chunks,
+    list_group_keys,
+    list_sample_ids,
+)
+from gpsl.client.datasets.sample_search import compute_signature
+from gpsl.errors import TaskError
+from gpsl.protocol.validation_skips import SkipCause
+from gpsl.sampling.draws import Array
+
+KeyKind = Literal["declaration", "ids", "base_ids", "base_indices", "inputs"]
+ID_KINDS = ("ids", "base_ids")
+BASE_KINDS = ("base_ids", "base_indices")
+MAX_REPEATED_INPUT_FRACTION = 0.01
+"""If more validation samples have the input of several training samples, skipping them biases the metrics."""
+_NO_KEYS = hash_texts(())
+
+
+@dataclasses.dataclass
+class SplitListing:
+    kind: KeyKind
+    training_reader: RowReader
+    validation_reader: RowReader | None
+    training: SampleIds
+    """Where the rows have no keys, these are placeholders, of which a move of a row removes one."""
+    validation: SampleIds
+    is_overlapping: Array
+    """For each validation row, whether it, or another sample of its group, may be a training row too."""
+    problem: SkipCause | None = None
+    """Why no overlap can be excluded, if so."""
+    training_groups: Array = dataclasses.field(default_factory=_NO_KEYS.copy)
+    validation_groups: Array = dataclasses.field(default_factory=_NO_KEYS.copy)
+    """The key of each row's group, such as its patient, or 0."""
+
+    @property
+    def overlap_cause(self) -> SkipCause:
+        return self.problem or ("equal_inputs" if self.kind == "inputs" else "overlap")
+
+    @property
+    def is_held_out(self) -> bool:
+        return self.validation_reader is not None and is_held_out(self.validation_reader.dataset)
+
+
+def list_split(
+    source: DatasetSource,
+    training: Dataset[Any],
+    validation: Dataset[Any] | None,
+    previous_kind: KeyKind | None = None,
+) -> SplitListing:
+    """`previous_kind` is that of the last listing with validation samples. It applies without them."""
+    if contains_held_out_dataset(training):
+        raise TaskError(
+            "load_dataset returns samples of a dataset with is_held_out = True; set that attribute only on "
+            "a validation dataset that training does not read"
+        )
+    listing = _list_samples(source, training, validation, previous_kind)
+    groups = list_group_keys(training)
+    listing.training_groups = groups[groups != 0]
+    if len(listing.is_overlapping):
+        listing.validation_groups = list_group_keys(validation)
+        listing.is_overlapping |= np.isin(listing.validation_groups, listing.training_groups)
+    return listing
+
+
+def _list_samples(
+    source: DatasetSource,
+    training: Dataset[Any],
+    validation: Dataset[Any] | None,
+    previous_kind: KeyKind | None,
+) -> SplitListing:
+    training_reader = open_reader(source, training)
+    reader = None if validation is None else open_reader(source, validation)
+    reader = reader if reader and reader.row_count else None
+    row_count, kind = (reader.row_count, None) if reader else (0, previous_kind)
+    unknown = SampleIds.from_keys(hash_texts([os.urandom(16)]))
+    listing = SplitListing(
+        "declaration", training_reader, reader, unknown, SampleIds.from_keys(_NO_KEYS), np.zeros(0, bool)
+    )
+    base, base_rows = find_base(training)
+    other_base, other_rows = find_base(validation if reader else ())
+    has_one_base = kind in BASE_KINDS or (
+        len(base) == len(other_base) > max(len(np.unique(rows)) for rows in (base_rows, other_rows))
+    )
+    if kind == "declaration" or (is_held_out(validation) and not has_one_base):
+        return dataclasses.replace(listing, training=list_sample_ids(source, training, False) or unknown)
+
+    ids = list_sample_ids(source, validation, has_one_base) if reader else listing.validation
+    if ids and (training_ids := list_sample_ids(source, training, has_one_base)) and kind != "inputs":
+        is_overlapping = np.isin(ids.keys, training_ids.keys)
+        if has_one_base:
+            return SplitListing("base_ids", training_reader, reader, training_ids, ids, is_overlapping)
+        has_row_numbers = previous_kind == "inputs" or _have_row_numbers(source, training, training_ids, ids)
+        if not (has_row_numbers and is_overlapping.any()):
+            return SplitListing("ids", training_reader, reader, training_ids, ids, is_overlapping)
+
+    listing.kind = "base_indices" if has_one_base else "inputs"
+    listing.validation = SampleIds.from_keys(hash_texts(range(row_count)))
+    listing.is_overlapping = np.ones(row_count, bool)
+    try:
+        keys = _list_input_keys(reader, allows_random=has_one_base) if reader else _NO_KEYS
+        if has_one_base:
+            rows_digest = hashlib.sha256(base_rows.tobytes()).digest()
+            signature = hash_texts([(compute_signature(training_reader), rows_digest)])
+            listing.training = SampleIds.from_keys(np.concatenate([signature, ~keys[keys != UNREADABLE_KEY]]))
+            listing.validation = SampleIds.from_keys(keys)
+            listing.is_overlapping = np.isin(other_rows, base_rows)
+        elif source.has_validation:
+            training_keys = _list_input_keys(training_reader, allows_random=False)
+            listing.training = SampleIds.from_inputs(training_keys[training_keys != UNREADABLE_KEY])
+            listing.validation = SampleIds.from_inputs(keys)
+            distinct_rows = np.unique(base_rows, return_index=True)[1]  # Oversampling repeats a sample.
+            values, counts = np.unique(training_keys[distinct_rows], return_counts=True)
+            repeated_keys = values[(counts > 1) & (values != UNREADABLE_KEY)]
+            if np.isin(keys, repeated_keys).sum() > max(MAX_REPEATED_INPUT_FRACTION * row_count, 1):
+                listing.problem = "repeated_inputs"
+            else:
+                listing.is_overlapping = np.isin(keys, listing.training.keys)
+    except _RandomInputsError:
+        listing.problem = "random_inputs"
+    except SlowDatasetError:
+        listing.problem = "slow_inputs"
+    return listing
+
+
+class _RandomInputsError(Exception):
+    pass
+
+
+def _have_row_numbers(
+    source: DatasetSource, dataset: Any, training: SampleIds, validation: SampleIds
+) -> bool:
+    """Return whether both datasets number their rows from one start. `dataset` is the training dataset."""
+    count = min(len(training.keys), len(validation.keys))
+    if not count or training.formats.any() or (training.keys[:count] != validation.keys[:count]).any():
+        return False
+    ids = source.get_sample_ids(dataset)
+    return has_row_numbers_as_ids(find_base(dataset)[0], () if ids is None else ids)
+
+
+def get_pass_timeout_s(reader: RowReader) -> float:
+    """Return how long a pass over all samples may delay an epoch."""
+    return max(reader.engine.departure_timeout_s, MIN_BASE_TIMEOUT_S)
+
+
+def _list_input_keys(reader: RowReader, allows_random: bool) -> Array:
+    parts = [_NO_KEYS]
+    for rows in iterate_chunks(reader.row_count, get_pass_timeout_s(reader)):
+        keys, is_random = compute_input_keys(reader, rows)
+        if is_random and not allows_random:
+            raise _RandomInputsError
+        parts.append(keys)
+    return np.concatenate(parts)
+
+
+def open_reader(source: DatasetSource, dataset: Dataset[Any]) -> RowReader:
+    reader = RowReader(dataset, source.engine)
+    reader.on_load = source.on_load
+    return reader

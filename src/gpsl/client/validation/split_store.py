@@ -1,0 +1,287 @@
+"""Keeps each run's `SplitHistory` in a client's state directory, in agreement with the ledger.
+
+An inventory adds a generation, and reports its `SplitSummary`. Each later request has the last summary that
+has committed, which selects the history. If no stored history has it, the state is lost or out of date, and
+the history begins anew from that summary. A run from initial weights begins with the histories of all
+earlier runs, since any of them may have trained those weights. Format 1 is `_RunFile` in MessagePack.
+"""
+
+import contextlib
+import hashlib
+import logging
+from pathlib import Path
+from typing import Any, Literal
+
+import msgspec
+import numpy as np
+from msgspec.structs import replace
+from torch.utils.data import Dataset
+
+from gpsl.client.datasets.dataset_source import DatasetSource
+from gpsl.client.datasets.row_reader import RowReader
+from gpsl.client.datasets.sample_keys import INPUT_FORMAT, SlowDatasetError, iterate_chunks, list_sample_ids
+from gpsl.client.datasets.sample_search import compute_input_digests
+from gpsl.client.records import read_withdrawals
+from gpsl.client.state_file import StateFile
+from gpsl.client.validation.former_splits import FORMER_SPLITS_DIRECTORY_NAME, FormerSplit, read_former_split
+from gpsl.client.validation.split_history import SplitHistory
+from gpsl.client.validation.split_listing import (
+    ID_KINDS,
+    SplitListing,
+    get_pass_timeout_s,
+    list_split,
+    open_reader,
+)
+from gpsl.client.validation.split_summary import SplitSummary
+from gpsl.client.validation.trained_images import TrainedImages
+from gpsl.data.pixel_digests import ImageSize, PixelCollector
+from gpsl.model.loading import convert_task_errors
+from gpsl.protocol.client_messages import SplitContext
+from gpsl.protocol.validation_skips import describe_skips
+from gpsl.sampling.draws import Array
+
+logger = logging.getLogger(__name__)
+
+SPLIT_HISTORIES_DIRECTORY_NAME = "split-histories"
+_PIXEL_PROBE_ROWS = 4
+
+
+class _Version(msgspec.Struct, frozen=True):
+    history: SplitHistory
+    summary_digests: tuple[bytes, ...] = ()
+    """Of each inventory in `history`."""
+    lost_summary: SplitSummary | None = None
+    """The one from which `history` began anew. The validation data may have been unavailable at that time."""
+
+
+class _RunFile(msgspec.Struct, frozen=True):
+    format_version: Literal[1]
+    versions: tuple[_Version, ...] = ()
+    """With the last inventory, which may not commit, and without it."""
+    epoch: int = 0
+    is_split_random: bool = False
+    """That of `DatasetSource`, which a process cannot determine while validation fails."""
+    copied_keys: frozenset[int] = frozenset()
+    """Of validation images whose pixels were trained on. Summaries omit them, since pixels can be lost."""
+
+
+class SplitStore:
+    def __init__(
+        self, source: DatasetSource, state_directory: Path, run_directory: Path, salt: bytes, is_synced: bool
+    ) -> None:
+        """`run_directory` holds the run's records, and has its id as its name."""
+        self._source, self._state_directory = source, state_directory
+        self._run_name, self._salt, self._is_synced = run_directory.name, salt, is_synced
+        self._run_id = bytes.fromhex(self._run_name)
+        self.trained_images = TrainedImages(
+            state_directory,
+            self._run_id,
+            lambda: read_withdrawals(run_directory) if run_directory.exists() else (),
+            is_synced,
+        )
+        self._cached_keys: tuple[Dataset[Any], int, Array] | None = None
+        """A training dataset, the `call_count` of `source` at which it was listed, and its rows' keys."""
+
+    def load_training_dataset(self, epoch: int) -> Dataset[Any]:
+        if not self._source.is_split_random:
+            stored = self._read_file()
+            former = None if stored.versions else self._read_former_split(self._run_name)
+            self._source.is_split_random = stored.is_split_random or bool(former and former.is_random)
+        return self._source.load_training_dataset(epoch)
+
+    def list_split(self, training: Dataset[Any]) -> SplitListing:
+        """Load the validation dataset too. If it fails, only an evaluation reports that."""
+        kind = next((version.history.kind for version in self._read_file().versions), None)
+        with contextlib.suppress(Exception):
+            if self._source.has_validation:
+                return list_split(self._source, training, self._source.load_validation_dataset(), kind)
+        with convert_task_errors("get_sample_ids"):
+            return list_split(self._source, training, None, kind)
+
+    def record_inventory(self, listing: SplitListing, epoch: int, context: SplitContext) -> bytes:
+        """Return the summary for the ledger."""
+        stored = self._read_file()
+        base = self._find_version(context) or self._begin_version(context, listing)
+        history = self._add_listing(base, listing, context.step).history
+        summary = msgspec.msgpack.encode(
+            SplitSummary.from_history(self._run_id, history, listing, self._salt, stored.copied_keys)
+        )
+        digests = (*base.summary_digests, _hash_summary(summary))
+        versions = replace(base, history=history, summary_digests=digests), base
+        self._write_file(_RunFile(1, versions, epoch, self._source.is_split_random, stored.copied_keys))
+        if description := describe_skips(summary, self._run_id):
+            logger.warning("from epoch %d, this client %s", epoch, description)
+        return summary
+
+    def record_reload(self, listing: SplitListing) -> None:
+        """Without ids, an epoch that is loaded again may have other samples than at its inventory."""
+        stored = self._read_file()
+        versions = tuple(
+            self._add_listing(version, listing, version.history.steps[-1])
+            for version in stored.versions
+            if version.summary_digests
+        )
+        self._write_file(replace(stored, versions=versions))
+
+    def record_copies(self, keys: list[int]) -> None:
+        stored = self._read_file()
+        if not stored.copied_keys.issuperset(keys):
+            self._write_file(replace(stored, copied_keys=stored.copied_keys.union(keys)))
+
+    def find_history(self, context: SplitContext) -> SplitHistory | None:
+        version = self._find_version(context)
+        return version.history if version else None
+
+    def build_current_history(self, validation: Dataset[Any], context: SplitContext) -> SplitHistory:
+        """Extend the history by the data as it is now, without storing that: no step trains on it."""
+        training, stored = self._load_last_training_dataset(), self._find_version(context)
+        listing = list_split(self._source, training, validation, stored.history.kind if stored else None)
+        version = stored or self._begin_version(context, listing)
+        step = context.step if stored else -1  # Without a history, the present data counts as trained.
+        return self._add_listing(version, listing, step).history
+
+    def has_lost_history(self, context: SplitContext) -> bool:
+        """Return whether this run has had an inventory, and no stored history has the last one."""
+        summary = _decode_summary(context)
+        return not self._find_version(context) and bool(
+            (summary and summary.run_id == self._run_id) or self._read_former_split(self._run_name)
+        )
+
+    def restore_lost_images(self) -> bool:
+        """Decode the training images whose digests are lost. Return whether copies can now be identified."""
+        if not self.trained_images.lost_keys:
+            return True
+        return self._decode_lost_images(open_reader(self._source, self._load_last_training_dataset()))
+
+    def record_loaded_rows(self, dataset: Dataset[Any], rows: Array, digests: dict[int, ImageSize]) -> None:
+        """Restore the lost ones among `rows` of the training `dataset`, which have just loaded `digests`."""
+        if self.trained_images.lost_keys:
+            self.trained_images.add_restored_images(digests, self._list_row_keys(dataset)[rows].tolist())
+        if not self.trained_images.lost_keys:
+            self._cached_keys = None
+
+    def has_listed_validation_samples(self, context: SplitContext) -> bool:
+        summary, former = _decode_summary(context), self._read_former_split(self._run_name)
+        return bool(
+            any(version.history.kind for version in self._read_file().versions)
+            or (summary and summary.run_id == self._run_id and summary.buckets)
+            or (former and former.has_validation_samples)
+        )
+
+    def _find_version(self, context: SplitContext, run_name: str = "") -> _Version | None:
+        """A request may wait for so long that its summary is no longer the last one of any version."""
+        digest, versions = _hash_summary(context.summary), self._read_file(run_name).versions
+        matches = [version for version in versions if digest in version.summary_digests]
+        return min(matches, key=lambda version: version.summary_digests[-1] != digest, default=None)
+
+    def _begin_version(self, context: SplitContext, listing: SplitListing) -> _Version:
+        if context.has_initial_weights:
+            self.trained_images.inherit_lost_keys()
+        if version := self._restore_version(self._run_name, context, listing):
+            return version
+        histories, inherits_runs = [], context.has_initial_weights and not listing.is_held_out
+        for name in sorted(self._list_run_names(context)) if inherits_runs else ():
+            version = self._find_version(context, name) or self._restore_version(name, context, listing)
+            if version := version or next(iter(self._read_file(name).versions), None):
+                histories.append(self._add_past_admissions(name, version, listing))
+        return _Version(SplitHistory.from_earlier_runs(histories, listing))
+
+    def _restore_version(
+        self, run_name: str, context: SplitContext, listing: SplitListing
+    ) -> _Version | None:
+        """Begin a run's history from the ledger's summary, or from the file of an earlier release."""
+        summary = _decode_summary(context)
+        if summary and summary.run_id.hex() == run_name:
+            training = listing.training if summary.has_training_keys(listing) else None
+            digests = (_hash_summary(context.summary),)
+            version = _Version(SplitHistory.from_unknown_past(training), digests, summary)
+        elif run_name != self._run_name and self._read_file(run_name).versions:
+            return None
+        elif former := self._read_former_split(run_name):
+            training = listing.training if former.has_only_grown(self._source, listing) else None
+            version = _Version(SplitHistory.from_unknown_past(training))
+        else:
+            return None
+        self._record_lost_images(listing)
+        return version
+
+    def _add_listing(self, version: _Version, listing: SplitListing, step: int) -> _Version:
+        history = self._add_past_admissions(self._run_name, version, listing)
+        return replace(version, history=history.add_listing(listing, step))
+
+    def _add_past_admissions(self, run_name: str, version: _Version, listing: SplitListing) -> SplitHistory:
+        if version.lost_summary:
+            keys = version.lost_summary.find_admitted_keys(listing, self._salt)
+        elif former := self._read_former_split(run_name):
+            keys = former.find_admitted_keys(self._source, listing)
+        else:
+            return version.history
+        return version.history.add_past_admissions(keys)
+
+    def _record_lost_images(self, listing: SplitListing) -> None:
+        reader = listing.training_reader
+        if not (ids := list_sample_ids(self._source, reader.dataset, False)):
+            return
+        with PixelCollector() as digests:  # A Task's own ids have no formats.
+            compute_input_digests(reader, range(min(reader.row_count, _PIXEL_PROBE_ROWS)))
+        if digests or (ids.formats > INPUT_FORMAT).any():
+            keys = ids.keys
+            if listing.kind in ID_KINDS:  # A wrong labels file may list validation images, and never commit.
+                keys = keys[~np.isin(listing.training.keys, listing.validation.keys)]
+            self.trained_images.add_lost_keys(keys.tolist())
+            if listing.validation_reader:
+                self._decode_lost_images(reader)
+
+    def _decode_lost_images(self, reader: RowReader) -> bool:
+        """Return False if that exceeds the pass timeout, or half of all rows fail, as in a storage outage."""
+        lost_keys = np.fromiter(self.trained_images.lost_keys, np.uint64)
+        lost_rows, failed_count = np.isin(self._list_row_keys(reader.dataset), lost_keys).nonzero()[0], 0
+        try:
+            for indices in iterate_chunks(len(lost_rows), get_pass_timeout_s(reader)):
+                with PixelCollector() as digests:
+                    rows = np.fromiter(compute_input_digests(reader, lost_rows[indices].tolist()), np.int64)
+                self.record_loaded_rows(reader.dataset, rows, digests)
+                failed_count += len(indices) - len(rows)
+        except SlowDatasetError:
+            return False
+        return 2 * failed_count < reader.row_count
+
+    def _list_row_keys(self, dataset: Any) -> Array:
+        cached = self._cached_keys
+        if not cached or cached[0] is not dataset or cached[1] != self._source.call_count:
+            ids = list_sample_ids(self._source, dataset, False)
+            keys = ids.keys if ids else np.zeros(len(dataset), np.uint64)
+            cached = self._cached_keys = dataset, self._source.call_count, keys
+        return cached[2]
+
+    def _load_last_training_dataset(self) -> Dataset[Any]:
+        epoch = self._source.engine.last_loaded_epoch
+        return self.load_training_dataset(self._read_file().epoch if epoch is None else epoch)
+
+    def _list_run_names(self, context: SplitContext) -> set[str]:
+        directories = SPLIT_HISTORIES_DIRECTORY_NAME, FORMER_SPLITS_DIRECTORY_NAME
+        paths = (path for name in directories for path in (self._state_directory / name).glob("*"))
+        summary = _decode_summary(context)
+        names = {path.name for path in paths if path.name.isalnum()}  # Not the temporary files.
+        return (names | {summary.run_id.hex()} if summary else names) - {self._run_name}
+
+    def _read_former_split(self, run_name: str) -> FormerSplit | None:
+        return read_former_split(self._state_directory, run_name, self._is_synced)
+
+    def _read_file(self, run_name: str = "") -> _RunFile:
+        return self._open_file(run_name or self._run_name).read_value() or _RunFile(1)
+
+    def _write_file(self, value: _RunFile) -> None:
+        self._open_file(self._run_name).write_value(value)
+
+    def _open_file(self, run_name: str) -> StateFile[_RunFile]:
+        path = self._state_directory / SPLIT_HISTORIES_DIRECTORY_NAME / run_name
+        return StateFile(path, _RunFile, self._is_synced)
+
+
+def _decode_summary(context: SplitContext) -> SplitSummary | None:
+    return msgspec.msgpack.decode(context.summary, type=SplitSummary) if context.summary else None
+
+
+def _hash_summary(summary: bytes) -> bytes:
+    return hashlib.sha256(summary).digest()[:16]

@@ -1,0 +1,151 @@
+"""Answers one run's validation requests from one client's validation dataset."""
+
+import contextlib
+import functools
+import logging
+from collections.abc import Generator
+from typing import Any
+
+import numpy as np
+import torch
+
+from gpsl.client.datasets.dataset_source import DatasetSource
+from gpsl.client.datasets.sample_keys import describe_row
+from gpsl.client.datasets.sample_loader import SampleLoader
+from gpsl.client.datasets.sample_search import compute_fingerprints, compute_signature, has_other_samples
+from gpsl.client.passes.byte_parts import join_parts
+from gpsl.client.passes.inputs import check_finite
+from gpsl.client.validation.split_store import SplitStore
+from gpsl.client.validation.validation_filter import ValidationFilter
+from gpsl.data.pixel_digests import PixelCollector
+from gpsl.errors import DataError
+from gpsl.model.loading import convert_task_errors
+from gpsl.model.tensors import encode_tensor
+from gpsl.protocol import client_messages as wire
+from gpsl.sampling.draws import Array
+
+logger = logging.getLogger(__name__)
+
+
+class ValidationPass:
+    def __init__(self, source: DatasetSource, splits: SplitStore) -> None:
+        self._source, self._engine, self._splits = source, source.engine, splits
+        self._filter: ValidationFilter | None = None
+        self._fingerprints: dict[int, bytes] = {}
+        self._ids: list[str] = []
+        self._load_count = 0
+
+    def check_dataset(self) -> None:
+        """Raise if it does not load. A loaded one is kept, so a repeated offer repeats no slow load."""
+        _ = self._validation_loader
+
+    def run_validation(self, request: wire.ValidationRequest) -> Generator[None, None, wire.ValidationReply]:
+        if request.first_row == 0:
+            self.__dict__.pop("_validation_loader", None)
+            self._filter = None
+        loader = self._validation_loader
+        total_rows = loader.row_count if loader else 0
+        rows = np.arange(request.first_row, min(request.first_row + request.max_rows, total_rows))
+        activation_parts, label_parts = [], []
+        skipped_rows: list[int] = []
+        skip_reason = ""
+        if loader and not _exceeds_row_limit(loader, request.max_row_bytes):
+            if self._filter is None or self._filter.step != request.split_context.step:
+                self._filter = ValidationFilter(self._source, self._splits, loader, request.split_context)
+            row_filter = self._filter
+            with loader.prefetch_rows(row_filter.predict_rows(rows)):
+                for start in range(0, len(rows), loader.chunk_size):
+                    self._check_order(loader)
+                    chunk_rows = rows[start : start + loader.chunk_size]
+                    if batch := _load_untrained_rows(loader, row_filter, chunk_rows, skipped_rows):
+                        with convert_task_errors("the client model's validation pass"):
+                            activation_parts.append(self._engine.run_validation(request.weights, batch[0]))
+                        if shape_error := loader.check_output_shape():
+                            raise shape_error
+                        label_parts.append(encode_tensor(loader.check_labels(batch[1])))
+                    yield
+            if skipped_rows:
+                skip_reason = row_filter.skip_reason
+                logger.warning(
+                    "the evaluation of step %d skips %d validation samples that may have been trained on, "
+                    "such as %s: %s",
+                    row_filter.step,
+                    len(skipped_rows),
+                    describe_row(loader.dataset, min(skipped_rows)),
+                    skip_reason,
+                )
+        return wire.ValidationReply(
+            request.evaluation_id,
+            request.first_row,
+            total_rows,
+            join_parts(activation_parts),
+            join_parts(label_parts),
+            layout=loader.layout if loader else None,
+            had_samples=not total_rows and self._splits.has_listed_validation_samples(request.split_context),
+            skipped_count=len(skipped_rows),
+            skip_reason=skip_reason,
+        )
+
+    @functools.cached_property
+    def _validation_loader(self) -> SampleLoader | None:
+        if not self._source.has_validation:
+            return None
+        with convert_task_errors("load_validation_dataset"):
+            dataset = self._source.load_validation_dataset()
+            if dataset is None:
+                return None
+            loader = SampleLoader(dataset, self._engine)
+        self._fingerprints, self._ids = compute_signature(loader).fingerprints, self._list_ids(loader)
+        self._load_count = self._engine.load_count
+        return loader
+
+    def _check_order(self, loader: SampleLoader) -> None:
+        """Raise if a `load_dataset` call during the evaluation has put other samples into its rows."""
+        if self._load_count != self._engine.load_count:
+            current = compute_fingerprints(loader, list(self._fingerprints))
+            if has_other_samples(self._fingerprints, current) or self._list_ids(loader) != self._ids:
+                raise DataError("load_dataset reordered the validation samples in place; shuffle a copy")
+            self._load_count = self._engine.load_count
+
+    def _list_ids(self, loader: SampleLoader) -> list[str]:
+        with contextlib.suppress(Exception):  # The method need only support the training dataset.
+            if (ids := self._source.get_sample_ids(loader.dataset)) is not None:
+                return list(map(str, ids))
+        return []
+
+
+def _load_untrained_rows(
+    loader: SampleLoader, row_filter: ValidationFilter, rows: Array, skipped_rows: list[int]
+) -> tuple[Any, torch.Tensor] | None:
+    """Like `_load_validation_rows`, but move the rows that may have been trained on to `skipped_rows`."""
+    rows, excluded_rows = row_filter.partition_rows(rows)
+    skipped_rows += excluded_rows.tolist()
+    if not len(rows):
+        return None
+    with PixelCollector(row_filter.trained_sizes) as digests:
+        batch = _load_validation_rows(loader, rows)
+    if digests and not row_filter.can_identify_copies:
+        skipped_rows += rows.tolist()
+        return None
+    if row_filter.trained_images.keys().isdisjoint(digests):
+        return batch
+    skipped_rows += (copies := row_filter.find_copies(rows)).tolist()
+    return _load_validation_rows(loader, np.setdiff1d(rows, copies)) if len(copies) < len(rows) else None
+
+
+def _load_validation_rows(loader: SampleLoader, rows: Array) -> tuple[Any, torch.Tensor] | None:
+    """Return the inputs and labels of the readable `rows`, or None if there are none."""
+    with contextlib.suppress(Exception):
+        return check_finite(loader.load_checked_rows(rows, "validation", int(rows[0])))
+    loader.raise_if_modified()
+    rows = np.delete(rows, list(loader.find_unreadable_rows(rows)))
+    while len(rows) and (failure := loader.find_failed_augmentation(rows, "validation", int(rows[0]))):
+        rows = np.delete(rows, failure[0])
+    with convert_task_errors("loading validation samples"):
+        return loader.load_rows(rows, "validation", int(rows[0])) if len(rows) else None
+
+
+def _exceeds_row_limit(loader: SampleLoader, max_row_bytes: int | None) -> bool:
+    if loader.layout is None or max_row_bytes is None:
+        return False
+    return loader.layout.activation.row_bytes + loader.layout.label.row_bytes > max_row_bytes

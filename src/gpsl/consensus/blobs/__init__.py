@@ -1,0 +1,1 @@
+"""The content-addressed blobs that log entries reference."""

@@ -1,0 +1,1 @@
+"""Elections and replication, without I/O."""

@@ -1,0 +1,198 @@
+"""Measures a Task's tensor sizes and computation times with the client's and the trainer's own code."""
+
+import itertools
+import statistics
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any, NamedTuple, cast
+
+import msgspec
+import numpy as np
+import torch
+from msgspec.structs import replace
+
+from gpsl.client.datasets.dataset_source import DatasetSource
+from gpsl.client.datasets.open_epochs import needs_use_log
+from gpsl.client.datasets.sample_loader import SampleLoader
+from gpsl.client.passes.engine import ClientEngine
+from gpsl.client.task_scope import TaskScopeProxy
+from gpsl.errors import DataError
+from gpsl.ledger.layout import Layout
+from gpsl.model.loading import convert_task_errors, select_device
+from gpsl.model.tensors import encode_tensor
+from gpsl.planning.pooled_data import list_client_contexts
+from gpsl.planning.readable_rows import select_probe_rows
+from gpsl.planning.timing import Costs
+from gpsl.replica.trainer.local_trainer import LocalTrainer, WindowCosts
+from gpsl.sampling.draws import Array
+from gpsl.schedule.memory import TensorSizes
+from gpsl.schedule.threads import choose_trainer_threads
+from gpsl.settings import PipelineSettings
+from gpsl.simulation.population import build_population
+from gpsl.simulation.workload import Workload
+from gpsl.simulation.workload_files import build_run_settings
+from gpsl.transport.compression import measure_compressed_bytes
+from gpsl.working_directory import RestoringDirectory
+
+MEASUREMENT_S = 1.0
+MAX_MEASUREMENT_S = 10.0
+MIN_CALL_COUNT = 5
+MAX_WINDOW_STEPS = 256
+MAX_WINDOW_BYTES = 2**30
+TOTAL_STEPS = 10**6
+REQUEST_S = 40e-6
+COMMIT_S = 0.002
+STATE_BYTES_PER_S = 600e6
+"""These three are the same for every Task; see journal/timing-model.md."""
+
+
+class CostRequest(msgspec.Struct, frozen=True):
+    workload: Workload
+    data_directories: list[str]
+    device: str
+    leader_mbit_s: float
+    step_s: float | None
+    """Replaces the measured time of a server-side step."""
+
+
+class Measurement(msgspec.Struct, frozen=True):
+    costs: Costs
+    sizes: TensorSizes
+    local_step_s: float = 0.0
+    """The server-side step on this machine, which a request may replace in `costs`."""
+    has_validation: bool = False
+    thread_count: int = 1
+    """The trainer's."""
+
+
+class _Batch(NamedTuple):
+    activations: bytes
+    labels: bytes
+    weight_gradient: memoryview
+
+
+def open_dataset(request: CostRequest, epoch: int = 0) -> tuple[ClientEngine, SampleLoader]:
+    """Load the dataset of the largest client that has readable samples."""
+    workload = request.workload
+    engine = ClientEngine(build_run_settings(workload), select_device(request.device))
+    sample_counts = build_population(workload.population, workload.training.seed).sample_counts
+    directories = list(map(Path, request.data_directories))
+    contexts = list_client_contexts(sample_counts, directories)
+    for index, context in sorted(enumerate(contexts), key=lambda item: -(item[1].sample_count or 0)):
+        directory = RestoringDirectory()
+        with convert_task_errors("load_dataset"), directory:
+            loader = SampleLoader(DatasetSource(engine, context, index).load_training_dataset(epoch), engine)
+        if loader.layout:
+            return engine, cast(SampleLoader, TaskScopeProxy(loader, directory))
+    raise DataError("no client has a readable sample")
+
+
+def measure_task(request: CostRequest) -> Measurement:
+    return measure_costs(request, *open_dataset(request))
+
+
+def measure_costs(request: CostRequest, engine: ClientEngine, loader: SampleLoader) -> Measurement:
+    settings = build_run_settings(request.workload)
+    assert loader.layout
+    layout = loader.layout
+    trainer = LocalTrainer(settings, PipelineSettings(), TOTAL_STEPS, layout, engine.device)
+    torch.set_num_threads(settings.training.client_threads)
+    with convert_task_errors("running the client model"):
+        distinct_rows = select_probe_rows(loader, min(settings.training.batch_size, loader.chunk_size))
+        batch, forward_s, backward_s = _measure_client(
+            engine, loader, distinct_rows, layout, trainer.initialized.weights.content
+        )
+    sizes, batch_size = trainer.prepared.get_tensor_sizes(layout), settings.training.batch_size
+    pipeline = PipelineSettings(automatic_trainer_threads=choose_trainer_threads(batch_size, sizes))
+    trainer.begin_run(pipeline, TOTAL_STEPS)
+    trainer.train_window(*batch, 1)  # The first step also allocates the optimizer's state.
+    exact = _measure_windows(trainer, batch, 1)
+    exact_state_bytes = trainer.state_bytes
+    step_limit = min(
+        MAX_WINDOW_STEPS, MAX_WINDOW_BYTES // len(batch.activations), MEASUREMENT_S / exact.step_s
+    )
+    client_update = settings.training.client_update or "integrated"
+    trainer.begin_run(
+        replace(pipeline, window_steps=MAX_WINDOW_STEPS, client_update=client_update), TOTAL_STEPS
+    )
+    trainer.train_window(*batch, 1)
+    stale = _measure_windows(trainer, batch, max(2, int(step_limit)))
+    network = request.workload.network
+    count_bytes = measure_compressed_bytes if network.bandwidth_mbit_s or network.uplinks_mbit_s else len
+
+    def count_row_bytes(*batches: bytes) -> int:
+        """The rows after the distinct ones repeat them, and would compress too well."""
+        row_count = len(distinct_rows)
+        payload = b"".join(rows[: len(rows) // batch_size * row_count] for rows in batches)
+        return count_bytes(payload) // row_count
+
+    costs = Costs(
+        step_s=stale.step_s if request.step_s is None else request.step_s,
+        window_s=exact.window_s,
+        stale_update_s=max(0.0, stale.window_s - exact.window_s),
+        snapshot_s=exact.snapshot_s,
+        commit_s=COMMIT_S,
+        disk_s_per_byte=1 / STATE_BYTES_PER_S,
+        request_s=REQUEST_S,
+        leader_s_per_byte=8e-6 / request.leader_mbit_s,
+        client_forward_s=forward_s,
+        client_backward_s=backward_s,
+        activation_bytes=count_row_bytes(batch.activations, batch.labels),
+        activation_gradient_bytes=count_row_bytes(trainer.activation_gradients),
+        weight_bytes=count_bytes(trainer.initialized.weights.content),
+        weight_gradient_bytes=trainer.gradient_format.encoded_bytes,
+        state_bytes=exact_state_bytes,
+        stale_state_bytes=trainer.state_bytes - exact_state_bytes,
+        state_prefix_bytes=trainer.state_prefix_bytes,
+    )
+    thread_count = pipeline.get_trainer_threads(settings.training)
+    return Measurement(costs, sizes, stale.step_s, trainer.prepared.has_validation, thread_count)
+
+
+def _measure_windows(trainer: LocalTrainer, batch: _Batch, step_count: int) -> WindowCosts:
+    samples: list[WindowCosts] = []
+    _measure_median_s(lambda: samples.append(trainer.train_window(*batch, step_count)))
+    return WindowCosts(*np.median(samples, axis=0).tolist())
+
+
+def _measure_client(
+    engine: ClientEngine, loader: SampleLoader, distinct_rows: Array, layout: Layout, weights: memoryview
+) -> tuple[_Batch, float, float]:
+    """Return one step's rows, and the seconds that one sample's forward and backward phases take."""
+    batch_size, key = engine.training.batch_size, (0, 0, 0)
+    rows = np.resize(distinct_rows, min(batch_size, loader.chunk_size))
+    has_use_log = needs_use_log(loader.dataset, engine.task.get_sample_ids(loader.dataset))
+    is_tensor = torch.is_tensor(loader.load_rows(rows, "probe")[0])
+    reloads_for_use_log = has_use_log and (loader.has_drawn("probe") or not is_tensor)
+
+    def run_forward() -> tuple[Any, torch.Tensor, memoryview]:
+        inputs, labels = loader.load_checked_rows(rows, "probe")
+        if reloads_for_use_log:
+            loader.load_rows(rows, "probe")
+        return inputs, labels, engine.run_forward(weights, inputs, key)
+
+    inputs, labels, activations = run_forward()
+    gradients = memoryview(bytes(len(rows) * layout.activation_gradient.row_bytes))
+    weight_gradient = engine.run_backward(weights, inputs, key, gradients, layout)
+    forward_s = _measure_median_s(run_forward)
+    backward_s = _measure_median_s(lambda: engine.run_backward(weights, inputs, key, gradients, layout))
+
+    def fill_batch(data: memoryview) -> bytes:
+        return np.resize(np.frombuffer(data, np.uint8), len(data) // len(rows) * batch_size).tobytes()
+
+    batch = _Batch(
+        fill_batch(activations),
+        fill_batch(encode_tensor(labels)),
+        encode_tensor(1e-3 * torch.randn(weight_gradient.shape)),
+    )
+    return batch, forward_s / len(rows), backward_s / len(rows)
+
+
+def _measure_median_s(function: Callable[[], object]) -> float:
+    """The first calls fault in their memory, so the median needs MIN_CALL_COUNT, unless they take long."""
+    times_s = [time.perf_counter()]
+    while times_s[-1] - times_s[0] < (MEASUREMENT_S if len(times_s) > MIN_CALL_COUNT else MAX_MEASUREMENT_S):
+        function()
+        times_s.append(time.perf_counter())
+    return statistics.median(end - start for start, end in itertools.pairwise(times_s))

@@ -1,0 +1,123 @@
+"""The timing model's rule for how long training waits for a stalled client.
+
+After a deferral or a departure, other clients serve the slots. The model gives them the absent one's speed.
+"""
+
+import bisect
+import heapq
+import math
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+from gpsl.planning.blocked_periods import BlockedPeriods, find_stall
+from gpsl.sampling.deferral import MAX_DEFERRAL_FRACTION, MAX_TOTAL_FRACTION
+from gpsl.sampling.schedule import MAX_RETURN_FRACTION
+from gpsl.schedule.windows import WindowPlan
+from gpsl.simulation.population import build_population
+from gpsl.simulation.stalls import build_link_profiles
+from gpsl.simulation.workload import Workload
+
+MAX_SIMULATED_OUTAGES = 50_000
+
+
+class _Stall(NamedTuple):
+    resume_s: float
+    awaited_s: float
+    """When training first waited for it."""
+    first_row: int
+    """Of the windows in flight then."""
+
+
+class Outages:
+    def __init__(self, workload: Workload) -> None:
+        self._workload, self._length = workload, workload.length
+        self.blocked_periods = BlockedPeriods(workload)
+        self._stalls: dict[int, _Stall] = {}
+        self._expired_stalls: set[_Stall] = set()
+        self._removal_times_s: list[float] = []
+        """When each of those caused a deferral or a departure, in ascending order."""
+        self._first_row = self._end_row = 0
+        self._scaled_end_row = 0.0
+
+    def add_window(self, plan: WindowPlan, weight: float) -> None:
+        """The newly requested window stands for `weight` windows of the run."""
+        row_count = plan.step_count * self._length.batch_size
+        self._first_row = self._end_row - plan.delay_windows * row_count
+        self._end_row += row_count
+        self._scaled_end_row += weight * row_count
+
+    def limit_wait(self, client: int, share: float, time_s: float, resume_s: float) -> float:
+        """Return when training continues, if it needs `client` at `time_s` in a stall until `resume_s`."""
+        stall = self._stalls.get(client)
+        if stall is None or stall.resume_s != resume_s:
+            stall = self._stalls[client] = _Stall(resume_s, time_s, self._first_row)
+        timeout_s = _get_deferral_timeout_s(
+            self._workload, share, self._end_row - stall.first_row, self._scaled_end_row
+        )
+        end_s = max(time_s, self.blocked_periods.find_removal_time(stall.awaited_s, timeout_s, resume_s))
+        if end_s < resume_s and stall not in self._expired_stalls:
+            self._expired_stalls.add(stall)
+            bisect.insort(self._removal_times_s, end_s)
+        return end_s
+
+    def count_removals(self, time_s: float) -> int:
+        """Return the number of deferrals and departures up to and including `time_s`."""
+        return bisect.bisect(self._removal_times_s, time_s)
+
+
+def estimate_outages(
+    workload: Workload, windows: Sequence[WindowPlan], train_s: float
+) -> tuple[float, float]:
+    """Return what the stalls of `workload` add to a run of `train_s`, and the time of the blocked periods.
+
+    Only the stalls are events, and all forward and backward phases count as equally long, so the whole trace
+    is affordable. After `MAX_SIMULATED_OUTAGES`, both results are extrapolated.
+    """
+    if not train_s:
+        return 0.0, 0.0
+    population = build_population(workload.population, workload.training.seed)
+    shares, periods = population.sample_counts / workload.population.pool_size, BlockedPeriods(workload)
+    links, rng = build_link_profiles(workload, population), np.random.default_rng(workload.training.seed)
+    phase_count = 2 * len(windows)
+    phase_s = train_s / phase_count
+    window_rows = sum(plan.step_count for plan in windows) * workload.length.batch_size / len(windows)
+    stalls = sorted((*find_stall(links[client], 0.0), client) for client in np.flatnonzero(shares).tolist())
+    requests: list[tuple[int, float, int]] = []  # The phase that needs a stalled client, its resume time.
+    phase, waited_s, outage_count = 0, 0.0, 0
+    while phase < phase_count and (outage_count < MAX_SIMULATED_OUTAGES or not phase):
+        next_phase = min(requests[0][0], phase_count) if requests else phase_count
+        end_s = time_s = next_phase * phase_s + waited_s
+        if stalls[0][0] < time_s:
+            start_s, resume_s, client = stalls[0]
+            heapq.heapreplace(stalls, (*find_stall(links[client], resume_s), client))
+            outage_count += 1
+            first_phase = min(max(phase, int((start_s - waited_s) / phase_s)), phase_count - 1)
+            plan, probability = windows[first_phase // 2], 1 - (1 - shares[client]) ** window_rows
+            depth = plan.delay_windows + 1
+            # During a forward phase, the next request is for the gradients of a window that is in flight.
+            is_forward = plan.trains_client and first_phase // depth % 2 == 0
+            skipped_phases = max(0, 2 * (int(rng.geometric(probability)) - 1) - is_forward)
+            delay_phases = depth if plan.trains_client else 2 * depth
+            heapq.heappush(requests, (first_phase + skipped_phases + delay_phases, resume_s, client))
+            continue
+        phase = next_phase
+        while requests and requests[0][0] == phase < phase_count:  # One phase's timeouts run concurrently.
+            _, resume_s, client = heapq.heappop(requests)
+            row_count = (windows[phase // 2].delay_windows + 1) * window_rows
+            timeout_s = _get_deferral_timeout_s(workload, shares[client], row_count, phase // 2 * window_rows)
+            end_s = max(end_s, periods.find_removal_time(time_s, timeout_s, resume_s))
+        waited_s += end_s - time_s
+    blocked_s = periods.compute_total_s(phase * phase_s + waited_s)
+    return waited_s * phase_count / phase, blocked_s * phase_count / phase
+
+
+def _get_deferral_timeout_s(workload: Workload, share: float, row_count: float, end_row: float) -> float:
+    """Return the wait before the `row_count` rows up to `end_row` may lack a client with `share`."""
+    cluster, pool_size = workload.cluster, workload.length.pool_size
+    remaining_rows = -end_row % pool_size
+    max_fraction = min(MAX_TOTAL_FRACTION, MAX_RETURN_FRACTION / share)
+    if row_count > min(MAX_DEFERRAL_FRACTION * pool_size, max_fraction * remaining_rows):
+        return math.inf
+    return cluster.deferral_timeout_s or math.inf

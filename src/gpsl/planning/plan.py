@@ -1,0 +1,296 @@
+"""`gpsl plan`: a run's expected time, traffic and memory, from a few measured steps of its Task."""
+
+import functools
+import math
+import statistics
+from pathlib import Path
+from typing import NamedTuple
+
+import msgspec
+import torch
+from msgspec.structs import replace
+
+from gpsl.client.datasets.sample_loader import SampleLoader
+from gpsl.client.passes.engine import ClientEngine
+from gpsl.client.passes.inputs import iterate_tensors
+from gpsl.model.loading import build_client_model, build_server_model, convert_task_errors
+from gpsl.model.tensors import WeightsCodec
+from gpsl.planning.calibration import measure_machine
+from gpsl.planning.costs import CostRequest, Measurement, measure_costs, open_dataset
+from gpsl.planning.cuts import Cut, list_cuts
+from gpsl.planning.exposure import Exposure, count_equations
+from gpsl.planning.input_kinds import is_channels_last
+from gpsl.planning.link_upgrades import ClientLoad, LinkUpgrade, list_client_loads, list_link_upgrades
+from gpsl.planning.picture import draw_comparison
+from gpsl.planning.privacy_statement import build_privacy_statement
+from gpsl.planning.readable_rows import load_readable_rows, select_probe_rows
+from gpsl.planning.timing import Costs, SharedMachine, estimate_timing
+from gpsl.replica.trainer.optimizers.checks import compute_adam_rate
+from gpsl.replica.trainer.state.halves import SplitModel
+from gpsl.schedule.forecast import forecast_windows
+from gpsl.schedule.limits import choose_pipeline_settings
+from gpsl.schedule.memory import TensorSizes, estimate_in_flight_bytes
+from gpsl.schedule.trial import Trial
+from gpsl.schedule.windows import WindowPlan
+from gpsl.settings import PipelineSettings
+from gpsl.simulation.cluster import LaunchOptions
+from gpsl.simulation.population import build_population
+from gpsl.simulation.workload import Workload
+
+PROBE_SAMPLE_COUNT = 16
+RECONSTRUCTION_VALUES = 2**21
+RECONSTRUCTION_SAMPLE_LIMITS = 48, 1024
+VARIATION_PASS_COUNT = 8
+CHANNEL_RANK_TOLERANCE = 1e-4
+MAX_CALIBRATION_WINDOW_BYTES = 2**31
+MAX_CALIBRATION_WINDOW_S = 4.0
+WAITING = "round trips and stalls"
+
+
+class PlanRequest(CostRequest, frozen=True):
+    client_names: list[str]
+    reconstruction_iterations: int
+    calibrates: bool
+
+
+class Forecast(msgspec.Struct, frozen=True):
+    schedule: str
+    train_s: float
+    simulation_s: float | None
+    """For `gpsl simulate` on this machine, whose cores all processes share. None without a calibration."""
+
+
+class Plan(Forecast, frozen=True):
+    """For the schedule that the run reaches whatever it measures. All but `epoch_s` covers the whole run."""
+
+    best_case: Forecast | None
+    """For a trial that passes. None if the run has no trial."""
+    automatic: Forecast | None
+    automatic_best_case: Forecast | None
+    """The same two with `training.automatic_schedule`. None unless the run has the default schedule."""
+    total_steps: int
+    epoch_s: float
+    has_exact_schedule: bool
+    """Client layers without trainable parameters are never stale, so each of their schedules is exact."""
+    exact_train_s: float
+    drop_guard_s: float
+    """The part of `train_s` in which the absent clients exceed `max_drop_fraction`."""
+    machine: SharedMachine | None
+    lower_bounds_s: dict[str, float]
+    """The run's time if nothing else cost any, in descending order. The first is the bottleneck."""
+    link_upgrades: list[LinkUpgrade]
+    in_flight_bytes: int
+    costs: Costs
+    trainer_threads: int
+    clients: list[ClientLoad]
+    cuts: list[Cut]
+    exposure: Exposure | None
+    """None if the inputs have no tensor."""
+    privacy_statement: list[str]
+    picture: bytes | None
+    """A PNG file of held-out images and their reconstructions at the current cut. None without images."""
+
+
+class _Schedule(NamedTuple):
+    description: str
+    windows: list[WindowPlan]
+
+
+def build_plan(request: PlanRequest) -> Plan:
+    workload, training, length = request.workload, request.workload.training, request.workload.length
+    sample_counts = build_population(workload.population, training.seed).sample_counts
+    engine, loader = open_dataset(request)
+    measurement = measure_costs(request, engine, loader)
+    costs, sizes = measurement.costs, measurement.sizes
+    trains_client = sizes.client_gradient_bytes > 0
+    (schedule, windows), best_schedule = _forecast_schedules(workload, engine, sizes)
+    best_windows = best_schedule.windows if best_schedule else windows
+    machine = _calibrate_machine(request, best_windows, measurement) if request.calibrates else None
+
+    def build_forecast(schedule: str, windows: list[WindowPlan], train_s: float | None = None) -> Forecast:
+        simulation_s = estimate_timing(workload, windows, costs, machine).train_s if machine else None
+        return Forecast(schedule, train_s or estimate_timing(workload, windows, costs).train_s, simulation_s)
+
+    automatic = automatic_best = None
+    if trains_client and not (training.automatic_schedule or training.has_explicit_windows):
+        automatic_workload = replace(workload, training=replace(training, automatic_schedule=True))
+        automatic, automatic_best = _forecast_schedules(automatic_workload, engine, sizes)
+    timing = estimate_timing(workload, windows, costs)
+    bounds_s = timing.busy_s | {WAITING: estimate_timing(workload, windows, Costs()).train_s}
+    clients = list_client_loads(workload, request.client_names, timing)
+    exact_windows = [WindowPlan(1, 0)] * length.total_steps
+    is_exact = not trains_client or all(
+        window[:3] == exact_windows[0][:3] for window in windows + best_windows
+    )
+    cuts, privacy_statement, picture = _measure_cuts(loader, request.reconstruction_iterations)
+    return Plan(
+        **msgspec.structs.asdict(build_forecast(schedule, windows, timing.train_s)),
+        best_case=build_forecast(*best_schedule) if best_schedule else None,
+        automatic=build_forecast(*automatic) if automatic else None,
+        automatic_best_case=build_forecast(*automatic_best) if automatic_best else None,
+        total_steps=length.total_steps,
+        epoch_s=timing.train_s * length.pool_size / (length.total_steps * length.batch_size),
+        has_exact_schedule=is_exact,
+        exact_train_s=(timing if is_exact else estimate_timing(workload, exact_windows, costs)).train_s,
+        drop_guard_s=timing.drop_guard_s,
+        machine=machine,
+        lower_bounds_s=dict(sorted(bounds_s.items(), key=lambda item: -item[1])),
+        link_upgrades=list_link_upgrades(workload, windows, costs, clients),
+        in_flight_bytes=max(
+            estimate_in_flight_bytes(
+                step_count,
+                delay_windows + 1,
+                training.batch_size,
+                sample_counts,
+                sizes if has_backward_phase else replace(sizes, client_gradient_bytes=0),
+            )
+            for step_count, delay_windows, has_backward_phase in {plan[:3] for plan in windows + best_windows}
+        ),
+        costs=costs,
+        trainer_threads=measurement.thread_count,
+        clients=clients,
+        cuts=cuts,
+        exposure=_measure_exposure(request, windows, loader, sizes.client_gradient_bytes // 4),
+        privacy_statement=privacy_statement,
+        picture=picture,
+    )
+
+
+def _forecast_schedules(
+    workload: Workload, engine: ClientEngine, sizes: TensorSizes
+) -> tuple[_Schedule, _Schedule | None]:
+    """Return the schedule that the run reaches whatever it measures, and that of a trial that can pass."""
+    training, length = workload.training, workload.length
+    sample_counts = build_population(workload.population, training.seed).sample_counts
+    pipeline = choose_pipeline_settings(training, length.total_steps, sample_counts, sizes)
+    frozen_steps: list[int] = []
+    if pipeline.is_automatic and pipeline.is_integrated:
+        frozen_steps, sizes = _run_client_scheduler(engine, pipeline, length.total_steps, sizes)
+        pipeline = choose_pipeline_settings(training, length.total_steps, sample_counts, sizes)
+    forecast = functools.partial(
+        forecast_windows, length, trains_client=sizes.client_gradient_bytes > 0, frozen_steps=frozen_steps
+    )
+    windows = list(forecast(pipeline, is_best_case=True))
+    schedule = _Schedule(_describe_schedule(pipeline, windows), windows)
+    if not pipeline.trial:
+        return schedule, None
+    # It can fail for as long as it trains the client layers. If it cannot pass, it fails after one round.
+    can_pass = max(frozen_steps) < Trial(length.total_steps).compute_staleness(0)
+    trial_windows = [w for w in windows if w.trains_client and (can_pass or w.weights_version == 0)]
+    successor = workload.disable_trial().training
+    pipeline = choose_pipeline_settings(successor, length.total_steps, sample_counts, sizes)
+    successor_windows = list(forecast(pipeline))
+    description = f"a failed trial, then {_describe_schedule(pipeline, successor_windows)}"
+    return _Schedule(description, trial_windows + successor_windows), schedule if can_pass else None
+
+
+def _run_client_scheduler(
+    engine: ClientEngine, pipeline: PipelineSettings, total_steps: int, sizes: TensorSizes
+) -> tuple[list[int], TensorSizes]:
+    """Return the steps before each parameter group's first rate above 0, and `sizes` with the peak rate."""
+    with convert_task_errors("running the client-side scheduler"):
+        model = SplitModel(engine.task, engine.training.seed, engine.device)
+        model.reset_optimizers(pipeline, total_steps)
+        optimizer, peak_rate = model.client.optimizer, sizes.client_learning_rate
+        if not (optimizer and model.client.has_plain_optimizer):
+            return [], replace(sizes, has_plain_client_optimizer=False)
+        counts = [0] * len(optimizer.param_groups)
+        for step in range(total_steps):
+            pairs = zip(counts, optimizer.param_groups, strict=False)
+            counts = [count + (count == step and not group["lr"]) for count, group in pairs]
+            peak_rate = max(peak_rate, compute_adam_rate(optimizer))
+            model.client.advance_scheduler(1)
+    return counts, replace(sizes, client_learning_rate=peak_rate)
+
+
+def _describe_schedule(pipeline: PipelineSettings, windows: list[WindowPlan]) -> str:
+    text = f"{pipeline.window_steps} x {pipeline.pipeline_depth}"
+    if pipeline.is_automatic:
+        step_count, delay_windows = max(window[:2] for window in windows if window.trains_client)
+        text = f"automatic, up to {step_count} x {delay_windows + 1}"
+        text += pipeline.limit_reason and f" ({pipeline.limit_reason})"
+    forward_only_steps = sum(window.step_count for window in windows if not window.trains_client)
+    return f"{text}; {forward_only_steps:,} steps without a backward phase" if forward_only_steps else text
+
+
+def _calibrate_machine(
+    request: PlanRequest, windows: list[WindowPlan], measurement: Measurement
+) -> SharedMachine:
+    costs = measurement.costs
+    step_bytes = request.workload.training.batch_size * measurement.sizes.sample_bytes
+    limit = min(
+        MAX_CALIBRATION_WINDOW_BYTES / step_bytes,
+        MAX_CALIBRATION_WINDOW_S / (costs.step_s or MAX_CALIBRATION_WINDOW_S),
+    )
+    window_steps = min(max(window.step_count for window in windows), max(2, int(limit)))
+    options = LaunchOptions(list(map(Path, request.data_directories)) or None, request.device)
+    return measure_machine(request.workload, options, window_steps, costs)
+
+
+def count_input_values(sample: torch.Tensor) -> int:
+    """`sample` is a batch of one. A channel that is an affine function of the others does not count."""
+    if sample.ndim < 4 or not sample.numel():
+        return sample.numel()
+    channels = sample.movedim(-1 if is_channels_last(sample) else 1, 0).flatten(1).double()
+    if channels.shape[1] <= len(channels):  # The pixel count would limit the rank.
+        return sample.numel()
+    channels = torch.nn.functional.normalize(channels - channels.mean(1, keepdim=True))
+    epsilon = torch.finfo(sample.dtype).eps if sample.is_floating_point() else 0.0
+    rank = int(torch.linalg.matrix_rank(channels, rtol=max(CHANNEL_RANK_TOLERANCE, epsilon)))
+    return max(rank, 1) * channels.shape[1]
+
+
+def _measure_exposure(
+    request: PlanRequest, windows: list[WindowPlan], loader: SampleLoader, parameter_count: int
+) -> Exposure | None:
+    assert loader.layout
+    rows = select_probe_rows(loader, PROBE_SAMPLE_COUNT)
+    value_count = statistics.median_low(  # One blank or annotated image has another channel rank.
+        sum(map(count_input_values, iterate_tensors(loader.load_rows(row, "probe")[0])))
+        for row in rows.reshape(-1, 1)
+    )
+    sizes = value_count, math.prod(loader.layout.activation.shape)
+    if not all(sizes):
+        return None
+    batch_size, pool_size, _ = request.workload.length
+    final_rows = batch_size * sum(window.step_count for window in windows if not window.trains_client)
+    with convert_task_errors("comparing the activations of two epochs"):
+        is_varying = (final_rows > pool_size or not parameter_count) and _has_varying_activations(
+            request, loader
+        )
+    return count_equations(windows, batch_size, pool_size, *sizes, parameter_count, is_varying)
+
+
+def _has_varying_activations(request: PlanRequest, loader: SampleLoader) -> bool:
+    """Return whether the dataset, its next epoch or the client model changes a row at constant weights."""
+    engine, rows = loader.engine, select_probe_rows(loader, PROBE_SAMPLE_COUNT)
+    model = build_client_model(engine.task, engine.training.seed, engine.device)
+    weights = memoryview(WeightsCodec(model).encode_weights())
+
+    def compute_activations(source: SampleLoader, index: int) -> bytes:
+        _, batch = load_readable_rows(source, rows[rows < source.row_count], "variation", index)
+        return bytes(engine.run_forward(weights, batch[0], (index, 0, 0))) if batch else b""
+
+    expected = compute_activations(loader, 0)
+    return any(
+        compute_activations(loader, index) != expected for index in range(1, VARIATION_PASS_COUNT)
+    ) or (
+        engine.training.epochs > 1 and compute_activations(open_dataset(request, epoch=1)[1], 0) != expected
+    )
+
+
+def _measure_cuts(loader: SampleLoader, iteration_count: int) -> tuple[list[Cut], list[str], bytes | None]:
+    """Return the `cuts`, the `privacy_statement` and the `picture` of a `Plan`."""
+    task, training, cpu = loader.engine.task, loader.engine.training, torch.device("cpu")
+    min_count, max_count = RECONSTRUCTION_SAMPLE_LIMITS
+    torch.set_num_threads(1)  # More threads change the rounding, and are far slower on busy cores.
+    with convert_task_errors("reconstructing the inputs, which --iterations 0 skips"):
+        sample = loader.load_rows(select_probe_rows(loader, 1), "probe")[0]
+        count = RECONSTRUCTION_VALUES // max(1, sum(tensor.numel() for tensor in iterate_tensors(sample)))
+        rows = select_probe_rows(loader, min(max(count, min_count), max_count) if iteration_count else 2)
+        inputs = loader.load_rows(rows, "probe")[0]
+        halves = build_client_model(task, training.seed, cpu), build_server_model(task, training.seed, cpu)
+        cuts, results = list_cuts(*halves, inputs, len(rows), iteration_count, training.activation_dtype)
+    recoveries = [result.recovery for result in results]
+    pictures = (draw_comparison(r.originals, r.estimates) for r in results if r.recovery.kind == "image")
+    return cuts, build_privacy_statement(recoveries, len(rows), iteration_count), next(pictures, None)

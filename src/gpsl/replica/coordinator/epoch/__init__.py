@@ -1,0 +1,1 @@
+"""Opens each epoch, and draws its slots."""

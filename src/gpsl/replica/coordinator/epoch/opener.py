@@ -1,0 +1,198 @@
+"""Opens the next epoch: runs an inventory round, and before the first epoch initializes the run."""
+
+import logging
+from collections.abc import Callable
+from typing import NamedTuple
+
+import numpy as np
+
+from gpsl.errors import ConfigurationError
+from gpsl.ledger import commands
+from gpsl.ledger.layout import Layout
+from gpsl.protocol import client_messages as wire
+from gpsl.replica.coordinator.environment import Environment
+from gpsl.replica.coordinator.epoch.blocks import propose_blocks
+from gpsl.replica.coordinator.epoch.inventory import InventoryRound, describe_layout_mismatch
+from gpsl.replica.coordinator.membership.departures import Membership
+from gpsl.replica.coordinator.membership.drop_guard import GuardedLoss, check_opening
+from gpsl.replica.coordinator.membership.session_arbiter import SessionArbiter
+from gpsl.replica.coordinator.membership.sessions import Sessions
+from gpsl.replica.coordinator.operator.continuation import adapt_opening, select_borrowed_samples
+from gpsl.replica.coordinator.proposer import Proposer
+from gpsl.replica.messages import trainer_messages as trainer
+from gpsl.schedule.limits import choose_pipeline_settings
+from gpsl.schedule.windows import RunLength, check_total_steps
+from gpsl.settings import PipelineSettings
+
+logger = logging.getLogger(__name__)
+
+RECOUNT_HEARTBEATS = 3
+"""A complete round that cannot open its epoch is repeated after this many heartbeat intervals."""
+
+
+class PendingInitialization(NamedTuple):
+    attempt: int
+    layout: Layout
+    settings: PipelineSettings
+    total_steps: int
+
+
+class EpochOpener:
+    def __init__(
+        self,
+        proposer: Proposer,
+        prepared: trainer.Prepared,
+        environment: Environment,
+        sessions: Sessions,
+        arbiter: SessionArbiter,
+        membership: Membership,
+        fail_run: Callable[[str], None],
+    ) -> None:
+        assert proposer.committed.run and proposer.proposed.run
+        self.inventory: InventoryRound | None = None
+        self.initialization: PendingInitialization | None = None
+        self.pool_problem = ""
+        self.guarded_loss: GuardedLoss | None = None
+        self._blocked_at: float | None = None
+        self._proposer = proposer
+        self._prepared = prepared
+        self._environment = environment
+        self._sessions = sessions
+        self._arbiter = arbiter
+        self._membership = membership
+        self._fail_run = fail_run
+        self._committed = proposer.committed.run
+        self._run = proposer.proposed.run
+
+    def discard_round(self) -> None:
+        self.inventory = self.initialization = self.guarded_loss = self._blocked_at = None
+        self.pool_problem = ""
+
+    def begin_round(self) -> None:
+        """Start an inventory round unless one is open.
+
+        No window may be in flight, because `load_dataset` may change the dataset that it reads.
+        """
+        if self.inventory:
+            return
+        run, tail = self._committed, None
+        if run.is_epoch_provisional:
+            tail = select_borrowed_samples(run)
+        elif run.epoch:
+            tail_count = run.get_remaining_samples()
+            if tail_count == 0 and run.epoch.index == run.settings.training.epochs - 1:
+                self.pool_problem = (  # The run would have finished otherwise.
+                    f"the pool has {run.get_pool_size()} samples, too few for batch_size = "
+                    f"{run.settings.training.batch_size}; training waits for a client to return, "
+                    "or for `gpsl run stop`"
+                )
+                return
+            if (tail := run.epoch.schedule.select_samples(tail_count)) is None:
+                propose_blocks(self._proposer, needs_slots=True)
+                return
+        candidates, now = self._membership.get_candidates(), self._environment.get_time()
+        self.inventory = InventoryRound(
+            next(self._proposer.ids),
+            run,
+            tail,
+            candidates,
+            self._sessions,
+            now,
+            self._membership.presence.offline_clients,
+        )
+
+    def complete_round(self) -> None:
+        """Once every awaited client has answered, open the epoch, or set `pool_problem` or `guarded_loss`."""
+        run, inventory = self._run, self.inventory
+        if inventory is None or inventory.get_awaited_clients():
+            return
+        layout = run.initialization.layout if run.initialization else inventory.get_majority_layout()
+        mismatched = {
+            client: entry
+            for client, entry in inventory.inventories.items()
+            if entry.layout not in (None, layout)
+        }
+        for client, entry in mismatched.items():
+            self._membership.report_problem(client, describe_layout_mismatch(entry, layout))
+            if client in run.departures:
+                del inventory.inventories[client]
+        departing = mismatched.keys() - run.departures.keys()
+        sample_counts, was_guarded = inventory.get_sample_counts(), self.guarded_loss is not None
+        self.pool_problem = self._check_conflicts(inventory) or inventory.check_pool()
+        self.guarded_loss = check_opening(run, sample_counts, departing)
+        if self.guarded_loss and not was_guarded:
+            logger.error("%s", self.guarded_loss.reason)
+        if self.pool_problem or self.guarded_loss:
+            self._blocked_at = self._blocked_at or self._environment.get_time()
+            return
+        self._blocked_at = None
+        if departing:
+            self._membership.depart_clients(dict.fromkeys(departing, "wrong_layout"), sample_counts)
+        elif layout is None:
+            self._fail_run("no client has a readable sample; see the clients' logs")
+        elif run.initialization is None:
+            self._request_initialization(inventory, layout)
+        elif not self._is_tail_drawn():
+            propose_blocks(self._proposer, needs_slots=True)
+        else:
+            self.inventory = None
+            self._proposer.propose(
+                adapt_opening(run, inventory.build_opening(len(self._proposer.proposed.clients)))
+            )
+
+    def handle_tick(self, now: float, timed_out_clients: list[int]) -> None:
+        """Stop waiting for `timed_out_clients`, which had departed before."""
+        if self.inventory is None:
+            return
+        self.inventory.timed_out_clients.update(timed_out_clients)
+        interval_s = wire.get_heartbeat_interval_s(self._run.settings.cluster.departure_timeout_s)
+        if self._blocked_at is not None and now > self._blocked_at + RECOUNT_HEARTBEATS * interval_s:
+            self.inventory = self._blocked_at = None  # Count again: clients may have more samples by now.
+            self._membership.boundary_failures.clear()
+
+    def handle_initialized(self, reply: trainer.Initialized) -> None:
+        if self.initialization is None or reply.attempt != self.initialization.attempt:
+            return
+        _, layout, settings, total_steps = self.initialization
+        self.initialization = None
+        weights, state, prepared = reply.weights, reply.state, self._prepared
+        command = commands.InitializeRun(
+            prepared.fingerprint,
+            layout,
+            settings,
+            total_steps,
+            prepared.sizes.client_gradient_bytes,
+            weights.digest,
+            state.digest,
+            reply.schedule,
+        )
+        self._proposer.propose(command, [weights, state])
+
+    def _is_tail_drawn(self) -> bool:
+        """Commits do not change the tail's samples, but may turn its holes into skipped slots."""
+        run = self._run
+        if run.epoch is None or run.is_epoch_provisional:
+            return True
+        return run.epoch.schedule.select_samples(run.get_remaining_samples()) is not None
+
+    def _check_conflicts(self, inventory: InventoryRound) -> str:
+        """Nothing committed shows which of a client's two processes has the right new data."""
+        clients = filter(inventory.has_new_data, self._arbiter.get_conflicting_clients())
+        names = (self._proposer.proposed.clients[client].name for client in clients)
+        return next((f"client {name!r}: {wire.SECOND_PROCESS_DETAIL}" for name in names), "")
+
+    def _request_initialization(self, inventory: InventoryRound, layout: Layout) -> None:
+        training, prepared = self._run.settings.training, self._prepared
+        sample_counts = np.array([entry.sample_count for _, entry in sorted(inventory.inventories.items())])
+        total_steps = RunLength.from_settings(training, int(sample_counts.sum())).total_steps
+        sizes = prepared.get_tensor_sizes(layout)
+        try:
+            check_total_steps(total_steps, training.epochs)
+            settings = choose_pipeline_settings(training, total_steps, sample_counts, sizes)
+        except ConfigurationError as error:
+            self._fail_run(str(error))
+            return
+        digest = self._run.initial_weights_digest
+        attempt = next(self._proposer.ids)
+        self.initialization = PendingInitialization(attempt, layout, settings, total_steps)
+        self._environment.send_to_trainer(trainer.Initialize(attempt, settings, total_steps, digest))

@@ -1,0 +1,414 @@
+"""One evaluation of a committed state on the clients' validation sets.
+
+Each client has one request in flight, and gets the next after the trainer has consumed the reply.
+
+An evaluation is required while training waits for it, which only early stopping causes. It then covers
+exactly the clients that the ledger has as present: it repeats failed requests and has no timeout of its own,
+so only a departure ends the wait for a client. Any other evaluation lists the clients that fail or make no
+progress as missing, and its result is partial.
+
+As in training, a burst of unreadable samples may be an outage of the client's storage. A required evaluation
+repeats the request until `departure_timeout_s` has passed. So may an empty validation set of a client that
+had one, which the result then lists as missing. No timeout runs while the run is paused.
+
+A client skips the samples that may have been trained on, and reports their count. If it skips all that are
+readable, it is missing at once, and the result is not partial: a repetition would skip them again.
+
+Validation labels may be class indices if the training labels are soft, as with mixup. Only labels of one type
+can be pooled, so once all clients have replied, those that deviate from the selected type count as failed.
+"""
+
+from collections import Counter
+from collections.abc import Iterator, Set
+
+import msgspec
+
+from gpsl.ledger.commands import RecordEvaluation
+from gpsl.ledger.layout import Layout, RowType, is_finite
+from gpsl.ledger.run_state import Checkpoint, RunState
+from gpsl.protocol.client_messages import (
+    Problem,
+    ValidationReply,
+    ValidationRequest,
+    get_heartbeat_interval_s,
+    needs_pacing,
+)
+from gpsl.replica.coordinator.environment import Environment
+from gpsl.replica.coordinator.epoch.inventory import build_split_context
+from gpsl.replica.coordinator.membership.drop_guard import ALLOWED_UNREADABLE_SAMPLES
+from gpsl.replica.coordinator.membership.sessions import Sessions
+from gpsl.replica.messages import trainer_messages as trainer
+
+MAX_REPLY_BYTES = 16 * 2**20
+MAX_REPLY_ROWS = 4096
+DISCONNECTED_TIMEOUT_S = 45.0
+"""Applies if no awaited client has a session, and the run has finished or they have all departed.
+
+A connected client may be decoding, and one that the run still needs may be restarting.
+"""
+MEMORY_FRACTION = 0.125
+"""The replies in flight take at most this fraction of `max_in_flight_bytes`, or one row for each client."""
+
+
+class Evaluation:
+    def __init__(
+        self,
+        evaluation_id: int,
+        run: RunState,
+        checkpoint: Checkpoint,
+        environment: Environment,
+        sessions: Sessions,
+    ) -> None:
+        """`run` is the proposed state, which the caller keeps up to date."""
+        assert run.initialization and run.epoch
+        self.evaluation_id = evaluation_id
+        self.checkpoint = checkpoint
+        self._run = run
+        self._environment = environment
+        self._sessions = sessions
+        self._layout = run.initialization.layout
+        self.started_at = self._last_progress_at = environment.get_time()
+        members = [client for client, allocation in enumerate(run.epoch.allocations) if allocation]
+        self._initial_departures = set(run.departures)
+        self._next_rows = dict.fromkeys([*members, *run.departures], 0)  # A departed one may be admitted.
+        self._failure_times: dict[int, float] = {}
+        self._reply_errors: dict[int, str] = {}
+        self._label_types: dict[int, RowType] = {}
+        """Of the rows that the trainer holds for each client."""
+        self._pooled_label_type: RowType | None = None
+        self._discarded_clients: set[int] = set()
+        """The trainer must not pool their rows until new ones replace them."""
+        self._burst_start_times: dict[int, float] = {}
+        self._unreadable_counts: Counter[int] = Counter()
+        self._skipped_counts: Counter[int] = Counter()
+        self._skip_reasons: dict[int, str] = {}
+        self._emptied_clients: set[int] = set()
+        self._omitted_clients: set[int] = set()
+        self._requested_clients: set[int] = set()
+        self._queued_clients: set[int] = set()
+        """They wait for their request, because each request in flight holds a copy of the weights."""
+        self._total_rows: dict[int, int] = {}
+        self._clients_at_trainer: set[int] = set()
+        self._weights: memoryview | None = None
+        self._weights_version = checkpoint.weights_version
+        self._is_finishing = False
+        label_bytes = max(label.row_bytes for label in self._layout.list_validation_labels())
+        self._row_bytes = self._layout.activation.row_bytes + label_bytes
+        reply_bytes = min(
+            MAX_REPLY_BYTES, run.settings.training.max_in_flight_bytes * MEMORY_FRACTION / len(members)
+        )
+        self._max_rows = min(max(1, int(reply_bytes / self._row_bytes)), MAX_REPLY_ROWS)
+        thread_count = run.initialization.pipeline.get_trainer_threads(run.settings.training)
+        environment.send_to_trainer(
+            trainer.BeginEvaluation(evaluation_id, self._layout, checkpoint.state_digest, thread_count)
+        )
+
+    @property
+    def is_required(self) -> bool:
+        return self._run.awaits_evaluation and not self._run.is_finished
+
+    @property
+    def _timeout_s(self) -> float:
+        return self._run.settings.cluster.departure_timeout_s
+
+    def get_awaited_clients(self) -> set[int]:
+        """Return the clients that owe a reply."""
+        return set(filter(self._is_awaited, self._next_rows)) - self._queued_clients
+
+    def request_rows(self, client: int) -> None:
+        self._queued_clients.discard(client)
+        if self._weights is not None and self._is_awaited(client):
+            self._requested_clients.discard(client)
+            if client in self._sessions and not self._has_request_capacity():
+                self._queued_clients.add(client)
+                return
+            self._requested_clients.add(client)
+            client_count, reply_bytes = len(self._next_rows), self._max_rows * self._row_bytes
+            request = ValidationRequest(
+                self.evaluation_id,
+                self._weights_version,
+                self._weights,
+                self._next_rows[client],
+                self._max_rows,
+                needs_pacing(client_count, client_count * max(reply_bytes, len(self._weights))),
+                self._row_bytes,
+                build_split_context(self._run, client, self.checkpoint.step),
+            )
+            self._sessions.send_request(client, request, reply_bytes)
+
+    def record_transfer(self, client: int) -> None:
+        if self._is_awaited(client):
+            self._last_progress_at = self._environment.get_time()
+
+    def expects_reply(self, client: int, reply: ValidationReply) -> bool:
+        return reply.evaluation_id == self.evaluation_id and reply.first_row == self._next_rows.get(client)
+
+    def handle_client_reply(self, client: int, reply: ValidationReply) -> Problem | None:
+        """Return what is wrong with the expected `reply`, if anything."""
+        layout = self._get_expected_layout(client, reply)
+        row_count = len(reply.labels) // layout.label.row_bytes
+        requested_count = min(self._max_rows, reply.total_rows - reply.first_row)
+        unreadable_count = max(0, requested_count - row_count - reply.skipped_count)
+        detail = self._check_reply(reply, layout, row_count)
+        if detail:
+            if reply.layout and reply.layout.label != self._label_types.get(client, reply.layout.label):
+                self._discard_rows(client)
+            self._reply_errors[client] = detail
+            problem: Problem | None = Problem(detail, bool(reply.error) and reply.is_outage)
+        elif reply.total_rows == 0 and (reply.had_samples or client in self._run.validated_clients):
+            problem = self._check_emptied_set(client)
+        else:
+            problem = self._check_burst(client, unreadable_count)
+        if problem:
+            self._failure_times[client] = self._environment.get_time()
+            return problem
+        self._failure_times.pop(client, None)
+        self._last_progress_at = self._environment.get_time()
+        self._next_rows[client] += self._max_rows
+        self._total_rows[client] = reply.total_rows
+        self._unreadable_counts[client] += unreadable_count
+        if reply.skipped_count:
+            self._skipped_counts[client] += reply.skipped_count
+            self._skip_reasons[client] = reply.skip_reason
+        if row_count:
+            self._clients_at_trainer.add(client)
+            rows, is_first = (reply.activations, reply.labels), client not in self._label_types
+            self._label_types[client] = layout.label
+            self._discarded_clients.discard(client)
+            self._environment.send_to_trainer(
+                trainer.EvaluateRows(self.evaluation_id, client, *rows, layout.label, is_first)
+            )
+        else:
+            self._continue_client(client)
+            if self._skipped_counts[client] and not (
+                client in self._next_rows or client in self._label_types
+            ):
+                self._emptied_clients.add(client)
+        return None
+
+    def handle_trainer_reply(self, reply: trainer.EvaluationReply) -> RecordEvaluation | None:
+        """Return the result once there is one."""
+        if reply.evaluation_id != self.evaluation_id:
+            return None
+        self._last_progress_at = self._environment.get_time()
+        match reply:
+            case trainer.EvaluationBegun():
+                self._weights = reply.weights
+                if reply.weights_version is not None:
+                    self._weights_version = reply.weights_version
+                for client in self._next_rows:
+                    self.request_rows(client)
+            case trainer.RowsEvaluated():
+                self._clients_at_trainer.discard(reply.client)
+                self._continue_client(reply.client)
+            case trainer.EvaluationFinished() if self.is_required and (
+                failed_clients := sorted(set(reply.result.missing_clients) - self._omitted_clients)
+            ):
+                error = "the metrics raise for the clients that `gpsl run metrics` lists as missing"
+                return RecordEvaluation(self.checkpoint.step, 0, {}, [], failed_clients, error)
+            case trainer.EvaluationFinished():
+                return msgspec.structs.replace(
+                    reply.result,
+                    unreadable_samples=self._select_counts(self._unreadable_counts, reply.result),
+                    is_partial=not {*self._get_departed_clients(), *self._emptied_clients}.issuperset(
+                        reply.result.missing_clients
+                    ),
+                    is_compared_by_client=True,
+                    is_ranked=True,
+                    error=self._describe_empty_result(reply.result),
+                    skipped_samples=self._select_counts(self._skipped_counts, reply.result),
+                )
+            case trainer.EvaluationFailed():
+                return RecordEvaluation(self.checkpoint.step, 0, {}, [], [], reply.detail)
+        return None
+
+    def is_outdated(self, result: RecordEvaluation) -> bool:
+        """Return whether the membership changed, or the run continued, while the trainer built `result`."""
+        return (
+            self.is_required
+            and not result.error
+            and result.missing_clients != sorted({*self._run.departures, *self._emptied_clients})
+        )
+
+    def check_completion(self) -> dict[int, str]:
+        """Return the problem of each client whose labels have turned out to deviate."""
+        if self._weights is None or self._is_finishing:
+            return {}
+        if self._run.is_paused and not self._run.is_finished:
+            self._last_progress_at = self._environment.get_time()
+            self._burst_start_times.clear()
+        if self._queued_clients and self._is_expired():  # Only the clients with a request have timed out.
+            self._last_progress_at = self._environment.get_time()
+            self._failure_times |= dict.fromkeys(self.get_awaited_clients(), self._last_progress_at)
+        while self._queued_clients and self._has_request_capacity():
+            self.request_rows(min(self._queued_clients))
+        if self.is_required:
+            self._repeat_failed_requests()
+        problems = self._select_label_type() if self._is_complete() else {}
+        if self._is_complete():
+            self._is_finishing = True
+            missing_clients = sorted(
+                {
+                    *self._get_departed_clients(),
+                    *self._next_rows,
+                    *self._emptied_clients,
+                    *self._discarded_clients,
+                }
+            )
+            self._omitted_clients = set(missing_clients)
+            self._next_rows.clear()
+            self._environment.send_to_trainer(
+                trainer.FinishEvaluation(self.evaluation_id, self.checkpoint.step, missing_clients)
+            )
+        return problems
+
+    def _is_complete(self) -> bool:
+        return next(self._iterate_pending_clients(), None) is None or self._is_expired()
+
+    def _select_label_type(self) -> dict[int, str]:
+        """The type of the training labels wins, then that of most clients, then the lowest client index."""
+        clients = sorted(self._label_types.keys() - self._get_departed_clients() - self._next_rows.keys())
+        if self._pooled_label_type or not clients:
+            return {}
+        pooled_type = self._layout.select_validation_label(map(self._label_types.__getitem__, clients))
+        self._pooled_label_type = pooled_type
+        problems = {
+            client: f"its validation labels have type {label}, but other clients have {pooled_type}"
+            for client, label in sorted(self._label_types.items())
+            if label != pooled_type
+        }
+        for client in problems:
+            self._discard_rows(client)
+            self._failure_times[client] = self._environment.get_time()
+        return problems
+
+    def _discard_rows(self, client: int) -> None:
+        del self._label_types[client], self._unreadable_counts[client], self._skipped_counts[client]
+        self._next_rows[client] = 0
+        self._discarded_clients.add(client)
+
+    def _get_expected_layout(self, client: int, reply: ValidationReply) -> Layout:
+        label = self._pooled_label_type or self._label_types.get(client)
+        if label is None and reply.layout and self._layout.accepts_validation_label(reply.layout.label):
+            label = reply.layout.label
+        return msgspec.structs.replace(self._layout, label=label or self._layout.label)
+
+    def _has_request_capacity(self) -> bool:
+        assert self._weights is not None
+        limit_bytes = max(self._run.settings.training.max_in_flight_bytes * MEMORY_FRACTION, MAX_REPLY_BYTES)
+        if len(self._requested_clients) * len(self._weights) > limit_bytes:
+            clients = self._requested_clients - self._failure_times.keys()
+            self._requested_clients = {c for c in clients if c in self._sessions and self._is_awaited(c)}
+        return len(self._requested_clients) * len(self._weights) <= limit_bytes
+
+    def _get_departed_clients(self) -> Set[int]:
+        """Without early stopping, training goes on, and later departures do not concern the checkpoint."""
+        return self._run.departures.keys() if self._run.early_stopping else self._initial_departures
+
+    def _is_awaited(self, client: int) -> bool:
+        return (
+            self._weights is not None
+            and client in self._next_rows
+            and client not in self._clients_at_trainer
+            and client not in self._get_departed_clients()
+        )
+
+    def _iterate_pending_clients(self) -> Iterator[int]:
+        departed_clients = self._get_departed_clients()
+        failed_clients = () if self.is_required else self._failure_times.keys()
+        return (c for c in self._next_rows if c not in departed_clients and c not in failed_clients)
+
+    def _is_expired(self) -> bool:
+        if self.is_required:
+            return False
+        idle_s = self._environment.get_time() - self._last_progress_at
+        return idle_s > self._timeout_s or (
+            idle_s > DISCONNECTED_TIMEOUT_S and not any(map(self._may_reply, self._iterate_pending_clients()))
+        )
+
+    def _may_reply(self, client: int) -> bool:
+        return client in self._sessions or not (self._run.is_finished or client in self._run.departures)
+
+    def _repeat_failed_requests(self) -> None:
+        now, interval_s = self._environment.get_time(), get_heartbeat_interval_s(self._timeout_s)
+        for client in [c for c, failed_at in self._failure_times.items() if now >= failed_at + interval_s]:
+            del self._failure_times[client]
+            self.request_rows(client)
+
+    def _check_reply(self, reply: ValidationReply, layout: Layout, row_count: int) -> str:
+        if reply.error:
+            return f"its validation failed with {reply.error}; see the client's log"
+        if reply.layout not in (None, layout):
+            return f"its validation samples have {reply.layout}, expected {layout}"
+        if row_count + reply.skipped_count > max(0, min(self._max_rows, reply.total_rows - reply.first_row)):
+            return f"its validation reply has {row_count + reply.skipped_count} rows, more than requested"
+        activation, label = layout.activation, layout.label
+        if (len(reply.activations), len(reply.labels)) != (
+            row_count * activation.row_bytes,
+            row_count * label.row_bytes,
+        ):
+            return "its validation samples have the wrong shape"
+        if not (is_finite(reply.activations, activation) and is_finite(reply.labels, label)):
+            return "its validation samples contain NaN or infinity"
+        return ""
+
+    def _check_burst(self, client: int, unreadable_count: int) -> Problem | None:
+        """The samples that the previous evaluation lacked are no burst, so they cost only one timeout."""
+        previous_count = self._run.evaluation.unreadable_samples.get(client, 0) if self._run.evaluation else 0
+        new_count = self._unreadable_counts[client] + unreadable_count - previous_count
+        if not self.is_required or new_count <= ALLOWED_UNREADABLE_SAMPLES:
+            self._burst_start_times.pop(client, None)
+            return None
+        if self._has_outage_expired(client):
+            return None
+        return Problem(f"at least {new_count} of its validation samples are unreadable; retrying", True)
+
+    def _check_emptied_set(self, client: int) -> Problem | None:
+        """A client may have removed its validation set, so that costs one timeout or one partial result."""
+        was_missing = self._run.evaluation and client in self._run.evaluation.missing_clients
+        if not (was_missing or self._has_outage_expired(client)):
+            return Problem("it has no validation samples, but had some earlier in this run", True)
+        self._emptied_clients.add(client)
+        return None
+
+    def _has_outage_expired(self, client: int) -> bool:
+        now = self._environment.get_time()
+        return now >= self._burst_start_times.setdefault(client, now) + self._timeout_s
+
+    def _describe_empty_result(self, result: RecordEvaluation) -> str:
+        if not result.sample_count and (clients := self._select_counts(self._skipped_counts, result)):
+            return f"all validation samples are skipped; for one client, {self._skip_reasons[min(clients)]}"
+        if self.is_required:
+            return ""
+        errors = [self._reply_errors[c] for c in result.missing_clients if c in self._reply_errors]
+        return (
+            f"no client had a valid reply; for one, {errors[0]}" if errors and not result.sample_count else ""
+        )
+
+    def _select_counts(self, counts: Counter[int], result: RecordEvaluation) -> dict[int, int]:
+        """The count of a client that failed or departed would depend on how far it got."""
+        incomplete_clients = set(result.missing_clients) - self._emptied_clients
+        return {client: counts[client] for client in sorted((+counts).keys() - incomplete_clients)}
+
+    def _continue_client(self, client: int) -> None:
+        if self._next_rows.get(client, 0) >= self._total_rows[client]:
+            self._next_rows.pop(client, None)
+        self.request_rows(client)
+
+
+def select_checkpoint(committed: RunState, proposed: RunState, are_equal: bool) -> Checkpoint | None:
+    """Return the committed checkpoint to evaluate. While replication is the bottleneck, the states differ."""
+    checkpoint = find_unevaluated_checkpoint(committed)
+    if are_equal:
+        return checkpoint
+    is_training = not (committed.is_finished or proposed.is_finished or proposed.early_stopping)
+    is_current = checkpoint in proposed.checkpoints and committed.evaluation == proposed.evaluation
+    return checkpoint if is_training and is_current else None
+
+
+def find_unevaluated_checkpoint(run: RunState) -> Checkpoint | None:
+    """Return the final state of a finished run, else the newest checkpoint, unless it has an evaluation."""
+    if run.epoch is None or not (run.is_finished or run.checkpoints):
+        return None
+    checkpoint = run.latest_checkpoint if run.is_finished else run.checkpoints[-1]
+    return checkpoint if run.evaluation is None or run.evaluation.step < checkpoint.step else None

@@ -1,0 +1,1 @@
+"""Decides whether this replica can lead."""

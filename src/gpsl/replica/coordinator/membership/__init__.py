@@ -1,0 +1,1 @@
+"""Which clients and samples take part in a run."""

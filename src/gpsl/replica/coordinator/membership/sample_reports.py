@@ -1,0 +1,253 @@
+"""The leader's decisions on samples that a client cannot or will not load for a window.
+
+Unreadable samples are dropped as soon as no other change of rows is pending. A report is held instead, so
+that its window waits and its request is repeated:
+- for a burst of unreadable samples, until `departure_timeout_s` has passed, because it may be an outage;
+- while a second process of the client may have the samples;
+- while the drop guard refuses the loss, or the sum of the window may have been read;
+- until the evaluation before its window, since early stopping may end the run there;
+- for inputs above the epoch's limit, until an operator accepts them or drops the client.
+"""
+
+import dataclasses
+import logging
+from collections import Counter, defaultdict
+
+from gpsl.ledger.commands import DropSamples, VoidOpening
+from gpsl.ledger.run_state import RunState
+from gpsl.protocol import client_messages as wire
+from gpsl.replica.coordinator.membership.departures import Membership
+from gpsl.replica.coordinator.membership.drop_guard import (
+    ALLOWED_UNREADABLE_SAMPLES,
+    GuardedLoss,
+    check_unreadable_samples,
+)
+from gpsl.replica.coordinator.membership.session_arbiter import SessionArbiter
+from gpsl.replica.coordinator.step.pipeline import Pipeline
+from gpsl.replica.coordinator.step.row_changes import RowChanges
+from gpsl.replica.coordinator.step.window import Phase, Window
+from gpsl.replica.messages import gateway_messages as local
+
+logger = logging.getLogger(__name__)
+
+MAX_ATTEMPTS_FOR_CHANGED_SAMPLES = 3
+
+MAX_COINCIDENTAL_RANGE = 16
+"""Among many scattered corrupt samples, this many may be adjacent by chance."""
+
+
+@dataclasses.dataclass
+class _HeldReport:
+    window: Window
+    phase: Phase
+    reported_at: float
+    is_outage: bool
+    outage_duration_s: float = 0.0
+    """How long consecutive reports have shown an outage. A gap counts as two retry intervals at most."""
+    guarded_loss: GuardedLoss | None = None
+    has_outlier: bool = False
+    awaits_evaluation: bool = False
+
+
+@dataclasses.dataclass
+class _PersistentBursts:
+    """A client's bursts that have outlasted the timeout. A burst of other samples is a new outage."""
+
+    max_size: int = 0
+    ranges: set[tuple[int, int]] = dataclasses.field(default_factory=set)
+    is_scattered: bool = False
+
+    def add_burst(self, event: local.UnreadableResult) -> None:
+        # A burst's size is an estimate, which varies between requests.
+        self.max_size = max(self.max_size, 2 * event.burst_size + ALLOWED_UNREADABLE_SAMPLES)
+        self.ranges.update(event.burst_ranges)
+        self.is_scattered |= (
+            event.burst_size > sum(stop - start for start, stop in self.ranges) or not event.burst_ranges
+        )
+
+    def contains_burst(self, event: local.UnreadableResult) -> bool:
+        return event.burst_size <= self.max_size and (
+            all(map(self._contains_range, event.burst_ranges)) if event.burst_ranges else self.is_scattered
+        )
+
+    def _contains_range(self, bounds: tuple[int, int]) -> bool:
+        start, stop = bounds
+        is_coincidence = self.is_scattered and stop - start <= MAX_COINCIDENTAL_RANGE
+        return is_coincidence or any(low <= start and stop <= high for low, high in self.ranges)
+
+
+class SampleReports:
+    def __init__(
+        self, run: RunState, membership: Membership, changes: RowChanges, arbiter: SessionArbiter
+    ) -> None:
+        self.errors: dict[tuple[Window, int, int], str] = {}
+        """The kind of error of each sample to drop, by window, client and position."""
+        self._head_error: VoidOpening | None = None
+        self._changes = changes
+        self._arbiter = arbiter
+        self._run = run
+        self._membership = membership
+        self._held: dict[tuple[int, int], _HeldReport] = {}
+        """By client and window."""
+        self._retry_times: dict[int, float] = {}
+        self._mismatch_counts: Counter[tuple[int, int]] = Counter()
+        """By client and the count of committed windows."""
+        self._persistent_bursts: dict[int, _PersistentBursts] = defaultdict(_PersistentBursts)
+
+    @property
+    def _timeout_s(self) -> float:
+        return self._run.settings.cluster.departure_timeout_s
+
+    @property
+    def _retry_interval_s(self) -> float:
+        return wire.get_heartbeat_interval_s(self._timeout_s)
+
+    @property
+    def awaits_evaluation(self) -> bool:
+        return any(held.awaits_evaluation for held in self._held.values())
+
+    def discard_attempt(self) -> None:
+        self.errors, self._head_error, self._held, self._retry_times = {}, None, {}, {}
+
+    def allow_new_attempt(self, client: int) -> bool:
+        """Two of its passes differ. A replaced sample needs a new attempt, but a defect must time out."""
+        self._mismatch_counts[client, self._run.window_count] += 1
+        return self._mismatch_counts[client, self._run.window_count] <= MAX_ATTEMPTS_FOR_CHANGED_SAMPLES
+
+    def get_guarded_losses(self) -> list[GuardedLoss]:
+        return [held.guarded_loss for held in self._held.values() if held.guarded_loss]
+
+    def get_outlier_clients(self) -> list[int]:
+        return sorted({client for (client, _), held in self._held.items() if held.has_outlier})
+
+    def handle_tick(self, pipeline: Pipeline, now: float) -> None:
+        self._held = {
+            (client, index): held
+            for (client, index), held in self._held.items()
+            if index in pipeline.windows
+            and held.window.phase is held.phase
+            and client in held.window.missing_clients
+        }
+        for (client, _), held in self._held.items():
+            if held.awaits_evaluation and not self._run.is_evaluation_due(held.window.spec.completed_steps):
+                held.awaits_evaluation, self._retry_times[client] = False, now
+        for client in [client for client, time in self._retry_times.items() if time <= now]:
+            del self._retry_times[client]
+            pipeline.requests.repeat_requests(client)
+
+    def handle_unreadable_samples(
+        self, pipeline: Pipeline, event: local.UnreadableResult, now: float
+    ) -> None:
+        client, window = event.client, pipeline.get_window(event.attempt, event.window)
+        if window is None or not (positions := window.get_requested_positions(client, event.revision)):
+            return
+        run = self._run
+        keys = [(window.spec.window, positions[row]) for row in event.rows]
+        is_confirmed = self._arbiter.confirm_unreadable_samples(client, keys)
+        if self._is_outage(window, event):
+            detail = f"at least {event.burst_size} of its samples are unreadable ({event.detail}); retrying"
+            self._report_problem(client, detail, is_outage=True)
+            self._hold_report(window, client, now, is_outage=True)
+            return
+        if (seals := self._changes.seals).is_exposed(window.spec.window):
+            self._report_problem(client, f"a sealed sample is unreadable ({event.detail})", is_outage=True)
+            self._hold_report(window, client, now).guarded_loss = seals.build_loss("one is now unreadable")
+            return
+        if not is_confirmed:
+            detail = f"a sample is unreadable ({event.detail}), but its other process may have it; retrying"
+            self._report_problem(client, detail, is_outage=True)
+            self._hold_report(window, client, now)
+            return
+        if run.is_evaluation_due(window.spec.completed_steps):
+            held = _HeldReport(window, window.phase, now, is_outage=False, awaits_evaluation=True)
+            self._held[client, window.spec.window] = held  # No progress: earlier work may need the client.
+            return
+        head_allocation = run.opening.allocations[client] if run.opening else None
+        tail_count = len(positions) - (head_allocation.head_count if head_allocation else 0)
+        samples = {(window, client, positions[row]): event.detail for row in event.rows if row < tail_count}
+        counts = Counter(other for other, _ in {key[1:] for key in self.errors | samples})
+        predicted_count = event.burst_size - run.get_unreadable_counts().get(client, 0) if samples else 0
+        if loss := check_unreadable_samples(run, client, counts | Counter({client: predicted_count})):
+            if not self.get_guarded_losses():
+                logger.error("%s", loss.reason)
+            self._hold_report(window, client, now).guarded_loss = loss
+        elif not samples:
+            self._head_error = VoidOpening(client, event.detail)
+        else:
+            self._membership.timers.record_progress(client)
+            self._held.pop((client, window.spec.window), None)  # The drop may wait for a sealed window.
+            self.errors |= samples
+
+    def process_errors(self) -> None:
+        """A drop affects no trained window, unless the sample was readable before."""
+        if not (self.errors or self._head_error) or not self._changes.is_idle:
+            return
+        if self._head_error:
+            self._changes.submit_change(self._drop_samples)
+        elif all(
+            w.phase is Phase.FORWARD and not self._run.get_seal(w.spec.window) and w.uses_sample(*sample)
+            for w, *sample in self.errors
+        ):
+            self._drop_samples(min(window.spec.window for window, _, _ in self.errors))
+        else:
+            self._changes.submit_change(self._drop_samples)
+
+    def handle_input_outlier(
+        self, pipeline: Pipeline, client: int, report: wire.InputOutlier, now: float
+    ) -> None:
+        window = pipeline.get_window(report.attempt, report.window)
+        if window and client in window.missing_clients:
+            detail = (
+                f"its {report.quantity} reach up to {report.magnitude:.3g}, above the limit of "
+                f"{report.limit:.3g} (max_input_ratio times the median client's)"
+            )
+            self._report_problem(client, detail, is_outage=False)
+            self._hold_report(window, client, now).has_outlier = True
+
+    def _drop_samples(self, first_window: int = -1) -> None:
+        run, head_error = self._run, self._head_error
+        groups: dict[tuple[int, str], set[int]] = {}
+        for (window, client, position), detail in self.errors.items():
+            if (
+                run.epoch
+                and run.epoch.schedule.is_active[client]
+                and window.spec.window >= run.window_count  # Or else a repeated request has read the sample.
+                and window.computes_sample(client, position)
+            ):
+                groups.setdefault((client, detail), set()).add(position)
+        self.errors, self._head_error = {}, None
+        for (client, detail), positions in sorted(groups.items()):
+            command = DropSamples(client, run.step_count, sorted(positions), detail, is_substituted=True)
+            self._changes.propose_change(command, first_window=first_window)
+        if head_error and run.opening:
+            self._changes.propose_change(head_error)
+
+    def _is_outage(self, window: Window, event: local.UnreadableResult) -> bool:
+        client, bursts = event.client, self._persistent_bursts[event.client]
+        accepted_count = self._run.accepted_unreadable_counts.get(client, 0)
+        if event.burst_size <= accepted_count or bursts.contains_burst(event):
+            return False
+        held = self._held.get((client, window.spec.window))
+        if held is None or held.outage_duration_s < self._timeout_s:
+            return True
+        bursts.add_burst(event)
+        return False
+
+    def _report_problem(self, client: int, detail: str, is_outage: bool) -> None:
+        """The numbers in `detail` differ between windows, so only the first report of a kind is logged."""
+        if client not in self._membership.problems or not any(
+            other == client and held.is_outage == is_outage for (other, _), held in self._held.items()
+        ):
+            self._membership.report_problem(client, detail, is_outage)
+
+    def _hold_report(self, window: Window, client: int, now: float, is_outage: bool = False) -> _HeldReport:
+        """The client has answered, so it does not time out."""
+        self._membership.timers.record_progress(client)
+        self._retry_times.setdefault(client, now + self._retry_interval_s)
+        held = _HeldReport(window, window.phase, now, is_outage)
+        earlier = self._held.get((client, window.spec.window))
+        if is_outage and earlier and earlier.is_outage:
+            gap_s = min(now - earlier.reported_at, 2 * self._retry_interval_s)
+            held.outage_duration_s = earlier.outage_duration_s + gap_s
+        self._held[client, window.spec.window] = held
+        return held

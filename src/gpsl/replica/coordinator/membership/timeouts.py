@@ -1,0 +1,201 @@
+"""Departure timeouts. Time without a leader does not count.
+
+Rules:
+- A client has a timer for its silence, and one for the time that a request has waited for it.
+- Completed loads do not count as waiting, up to `MAX_LOAD_TIMEOUTS`, except those between two problems.
+  Only a reply renews that limit. A failover does not.
+- A failover restarts a timer that the client has reset during the ending term.
+- The next leader inherits any other timer, so failovers cannot postpone a departure for ever. The client
+  keeps half of the time that it had left when the ending term began, to reconnect and to start again.
+"""
+
+import math
+from collections.abc import Iterable
+from typing import Literal, NamedTuple
+
+from gpsl.ledger.commands import RecordTimers
+from gpsl.protocol.client_messages import get_heartbeat_interval_s
+from gpsl.replica.coordinator.proposer import Proposer
+
+MAX_TICK_FRACTION = 0.01
+MIN_TICK_LIMIT_S = 0.25
+"""A longer interval between ticks means that the leader itself was paused, which is no client's fault."""
+RESTART_PAUSE_FRACTION = 0.1
+MIN_RESTART_PAUSE_S = 1.0
+"""A pause this long counts as a failover: clients may have returned unheard."""
+MIN_RECORD_INTERVAL_S = 1.0
+RECORD_INTERVAL_FRACTION = 0.25
+"""Of the term's duration so far. A failover loses at most this share of a term."""
+MAX_LOAD_TIMEOUTS = 5
+"""The load time that is excluded between two replies of a client, in multiples of `departure_timeout_s`."""
+MIN_LOAD_LIMIT_S = 150.0
+"""The minimum of that time: a client may list each of its two datasets for 60 s, at any timeout."""
+
+
+class Timeout(NamedTuple):
+    reason: Literal["no_contact", "no_progress"]
+    elapsed_s: float
+
+
+def get_departure_limit_s(timeout_s: float) -> float:
+    """Contact is known only to a heartbeat interval at each end of an outage."""
+    return timeout_s + 2 * get_heartbeat_interval_s(timeout_s)
+
+
+class _TimerSet:
+    """One timer for each client, during one term."""
+
+    def __init__(self, inherited_s: dict[int, float]) -> None:
+        self.start_times: dict[int, float] = {}
+        self._inherited_s = dict(inherited_s)
+        self._reset_clients: set[int] = set()
+
+    def reset_timer(self, client: int) -> None:
+        self.start_times.pop(client, None)
+        self._inherited_s.pop(client, None)
+        self._reset_clients.add(client)
+
+    def has_timer(self, client: int) -> bool:
+        return client in self.start_times or client in self._inherited_s
+
+    def reduce_inherited_time(self, client: int, duration_s: float) -> None:
+        if duration_s > 0 and client in self._inherited_s:
+            self._inherited_s[client] = max(0.0, self._inherited_s[client] - duration_s)
+
+    def get_elapsed_s(self, client: int, now: float) -> float:
+        return now - self.start_times.get(client, now) + self._inherited_s.get(client, 0.0)
+
+    def find_expired_clients(self, now: float, timeout_s: float) -> set[int]:
+        """Every tick calls this, so it avoids a function call for each client."""
+        clients = {client for client, time in self.start_times.items() if now - time >= timeout_s}
+        return clients | {c for c in self._inherited_s if self.get_elapsed_s(c, now) >= timeout_s}
+
+    def get_inheritable_s(self, now: float, limit_s: float) -> dict[int, float]:
+        """An expired timer restarts: the drop guard has postponed that departure, not a failover."""
+        return {
+            client: min(elapsed_s, (self._inherited_s.get(client, 0.0) + limit_s) / 2)
+            for client in sorted({*self.start_times, *self._inherited_s} - self._reset_clients)
+            if 0 < (elapsed_s := self.get_elapsed_s(client, now)) < limit_s
+        }
+
+
+class ClientTimers:
+    def __init__(self, now: float, inherited: RecordTimers | None = None) -> None:
+        self.time_since_pause_s = math.inf
+        """Since the last pause of the leader in which clients may have given up their connections."""
+        self._last_tick = now
+        self._excluded_load_s = dict(inherited.excluded_load_s) if inherited else {}
+        self._revocable_load_s: dict[int, float] = {}
+        """What has been excluded since a client's problem, which it has not overcome yet."""
+        self._begin_term(inherited or RecordTimers())
+
+    def record_contact(self, client: int) -> None:
+        self._silence.reset_timer(client)
+        self._silence.start_times[client] = self._elapsed_s
+
+    def record_progress(self, client: int) -> None:
+        self.record_contact(client)
+        self._waits.reset_timer(client)
+        self._excluded_load_s.pop(client, None)
+        self._revocable_load_s.pop(client, None)
+
+    def record_load(self, client: int, duration_s: float, timeout_s: float) -> None:
+        self.record_contact(client)
+        excluded_s = self._excluded_load_s.get(client, 0.0)
+        duration_s = min(max(MAX_LOAD_TIMEOUTS * timeout_s, MIN_LOAD_LIMIT_S) - excluded_s, duration_s)
+        self._waits.reduce_inherited_time(client, duration_s - self._elapsed_s)  # The part before this term.
+        if duration_s > 0 and self._waits.has_timer(client):
+            self._excluded_load_s[client] = excluded_s + duration_s
+            if client in self._revocable_load_s:
+                waiting_s = self._elapsed_s - self._waits.start_times.get(client, self._elapsed_s)
+                self._revocable_load_s[client] += min(duration_s, waiting_s)
+            self.exclude_wait(client, duration_s)
+
+    def record_problem(self, client: int) -> None:
+        """A client that loads and fails again and again must not get the timeout of one that only loads."""
+        revoked_s = self._revocable_load_s.get(client, 0.0)
+        self._revocable_load_s[client] = 0.0
+        if client in self._waits.start_times:
+            self._waits.start_times[client] -= revoked_s
+
+    def exclude_wait(self, client: int, duration_s: float) -> None:
+        """The leader has held the client's transfers back for `duration_s`."""
+        if client in (start_times := self._waits.start_times):
+            start_times[client] = min(start_times[client] + duration_s, self._elapsed_s)
+
+    def restart_timers(self) -> None:
+        self._begin_term(RecordTimers())
+
+    def restart_progress_timers(self) -> None:
+        self._waits = _TimerSet({})
+        self._revocable_load_s.clear()
+
+    def advance_time(self, now: float, awaited_clients: Iterable[int] | None, timeout_s: float) -> None:
+        """Run the progress timers of `awaited_clients`. None, between two attempts, suspends them."""
+        if now - self._last_tick > max(RESTART_PAUSE_FRACTION * timeout_s, MIN_RESTART_PAUSE_S):
+            self._begin_term(self._build_record(timeout_s))
+        tick_s = min(now - self._last_tick, max(MAX_TICK_FRACTION * timeout_s, MIN_TICK_LIMIT_S))
+        self._elapsed_s += tick_s
+        self.time_since_pause_s += tick_s
+        if now - self._last_tick > max(2 * get_heartbeat_interval_s(timeout_s), MIN_TICK_LIMIT_S):
+            self.time_since_pause_s = 0.0
+        self._last_tick = now
+        start_times = self._waits.start_times
+        if awaited_clients is None:
+            self._waits.start_times = {client: time + tick_s for client, time in start_times.items()}
+        else:
+            self._waits.start_times = {c: start_times.get(c, self._elapsed_s) for c in awaited_clients}
+
+    def find_silent_clients(self, clients: Iterable[int], timeout_s: float) -> list[int]:
+        """Return those that have been both awaited and without contact for `timeout_s`."""
+        now = self._elapsed_s
+        silent_clients = self._silence.find_expired_clients(now, timeout_s)
+        return sorted(silent_clients.intersection(clients, self._waits.find_expired_clients(now, timeout_s)))
+
+    def find_timeouts(self, clients: Iterable[int], timeout_s: float) -> dict[int, Timeout]:
+        timeouts, now, clients = {}, self._elapsed_s, set(clients)
+        self._silence.start_times |= dict.fromkeys(clients.difference(self._silence.start_times), now)
+        silent_clients = self._silence.find_expired_clients(now, timeout_s)
+        for client in clients & (silent_clients | self._waits.find_expired_clients(now, timeout_s)):
+            silent_s = self._silence.get_elapsed_s(client, now)
+            waiting_s = self._waits.get_elapsed_s(client, now) if client in self._waits.start_times else 0.0
+            if max(silent_s, waiting_s) >= timeout_s:
+                reason: Literal["no_contact", "no_progress"] = (
+                    "no_contact" if silent_s >= timeout_s else "no_progress"
+                )
+                timeouts[client] = Timeout(reason, max(silent_s, waiting_s))
+        return timeouts
+
+    def propose_record(self, proposer: Proposer, offline_clients: Iterable[int] = ()) -> None:
+        """Keep the timers in the ledger current. One that has been reset is removed at once."""
+        run = proposer.proposed.run
+        assert run
+        is_due = self._elapsed_s >= self._next_record_at
+        if not is_due and run.timers == RecordTimers():
+            return
+        record = self._build_record(run.settings.cluster.departure_timeout_s)
+        for client in offline_clients:
+            record.silent_s.pop(client, None)
+            record.waiting_s.pop(client, None)
+        has_reset = (
+            run.timers.silent_s.keys() - record.silent_s
+            or run.timers.waiting_s.keys() - record.waiting_s
+            or run.timers.excluded_load_s.keys() - record.excluded_load_s
+        )
+        if record != run.timers and (is_due or has_reset):
+            proposer.propose(record)
+        if is_due:
+            self._next_record_at += max(MIN_RECORD_INTERVAL_S, RECORD_INTERVAL_FRACTION * self._elapsed_s)
+
+    def _begin_term(self, inherited: RecordTimers) -> None:
+        self._elapsed_s, self._next_record_at = 0.0, MIN_RECORD_INTERVAL_S
+        self._revocable_load_s.clear()
+        self._silence, self._waits = _TimerSet(inherited.silent_s), _TimerSet(inherited.waiting_s)
+
+    def _build_record(self, timeout_s: float) -> RecordTimers:
+        arguments = self._elapsed_s, get_departure_limit_s(timeout_s)
+        return RecordTimers(
+            self._silence.get_inheritable_s(*arguments),
+            self._waits.get_inheritable_s(*arguments),
+            dict(self._excluded_load_s),
+        )

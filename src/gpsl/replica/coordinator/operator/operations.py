@@ -1,0 +1,302 @@
+"""Turns an operator's requests into proposals. Every request may be repeated after a failover."""
+
+import contextlib
+from collections import Counter
+from collections.abc import Callable
+
+from msgspec.structs import replace
+
+from gpsl.errors import GpslError
+from gpsl.ledger import commands
+from gpsl.ledger.metric_goal import MetricGoal
+from gpsl.ledger.run_state import RunState
+from gpsl.protocol import operator_messages as api
+from gpsl.replica.coordinator.membership.departures import build_departure, is_excluded_by_operator
+from gpsl.replica.coordinator.membership.registration import check_registration
+from gpsl.replica.coordinator.operator.continuation import plan_continuation
+from gpsl.replica.coordinator.proposer import Proposer
+from gpsl.replica.coordinator.run_leader import RunLeader
+from gpsl.replica.coordinator.step.inherited_seals import (
+    build_discard_error,
+    get_last_sealed_step,
+    has_inherited_seals,
+)
+from gpsl.replica.coordinator.step.row_changes import build_withdrawal
+from gpsl.replica.coordinator.step.seals import count_unchanged_windows, plan_discard
+from gpsl.replica.messages.gateway_messages import StartRunFromWeights
+from gpsl.settings import RunSettings, check_cluster_changes, derive_order_seed
+from gpsl.training_hours import TrainingHours
+
+
+def propose_change(
+    request: api.ChangeRequest,
+    operator: str,
+    proposer: Proposer,
+    run_leader: RunLeader | None,
+    on_proposed: Callable[[GpslError | None], None],
+) -> None:
+    """Propose what `request` asks for. `on_proposed` gets the reason for refusing it, if any."""
+
+    def propose_commands() -> None:
+        try:
+            with run_leader.track_operator_commands() if run_leader else contextlib.nullcontext():
+                _propose_once(request, operator, proposer, run_leader)
+        except GpslError as error:
+            on_proposed(error)
+        else:
+            on_proposed(None)
+
+    if run_leader and _may_change_windows(request):
+        run_leader.changes.submit_change(propose_commands, is_from_operator=True)
+    else:
+        propose_commands()
+
+
+def _may_change_windows(request: api.ChangeRequest) -> bool:
+    if isinstance(request, api.AcceptLoss):
+        return bool(request.loss.absent_clients or request.loss.sealed_attempt)
+    return isinstance(request, api.DropClients | api.RevokeClient | api.PauseRun)
+
+
+def _count_kept_windows(run: RunState, clients: list[int]) -> int:
+    """Count the oldest sealed windows whose rows survive the departure of `clients`."""
+    if not clients:
+        return len(run.sealed_windows)
+    departures = [build_departure(run, client, "operator", False) for client in clients]
+    return count_unchanged_windows(run, commands.DepartClients(departures, build_withdrawal(run)))
+
+
+def _discard_sealed_windows(
+    clients: list[int], operator: str, proposer: Proposer, run_leader: RunLeader | None
+) -> None:
+    """Discard the sealed windows, from the first whose rows the departure of `clients` changes."""
+    run = proposer.proposed.run
+    assert run
+    kept_count = _count_kept_windows(run, clients)
+    if kept_count < len(run.sealed_windows):
+        if run_leader:
+            run_leader.changes.discard_sealed_windows(run.sealed_windows[0].attempt, operator, kept_count)
+        else:
+            proposer.propose(plan_discard(run, kept_count), operator=operator)
+
+
+def _exclude_clients(
+    clients: list[int],
+    reason: commands.DepartureReason,
+    operator: str,
+    proposer: Proposer,
+    run_leader: RunLeader | None,
+    request_id: bytes = b"",
+) -> None:
+    run = proposer.proposed.run
+    assert run
+    clients = [client for client in clients if not is_excluded_by_operator(run.departures.get(client))]
+    if (
+        reason == "operator"
+        and has_inherited_seals(run)
+        and not (run.error or run.pause_step == get_last_sealed_step(run))  # They may be unable to commit.
+        and not (run_leader and run_leader.changes.seals.guarded_loss)
+        and _count_kept_windows(run, clients) < len(run.sealed_windows)
+    ):
+        alternative = "Between that resumption and its pause, the repeated drop discards them"
+        raise build_discard_error(run, "this drop", alternative)
+    _discard_sealed_windows(clients, operator, proposer, run_leader)
+    if run_leader:
+        run_leader.membership.record_holdings()
+    if departures := [build_departure(run, c, reason, False) for c in clients]:
+        withdrawal = run_leader.changes.build_withdrawal() if run_leader else build_withdrawal(run)
+        command = commands.DepartClients(departures, withdrawal, request_id=request_id)
+        _propose_row_change(command, operator, proposer, run_leader)
+
+
+def _propose_row_change(
+    command: commands.Command, operator: str, proposer: Proposer, run_leader: RunLeader | None
+) -> None:
+    if run_leader:
+        run_leader.changes.propose_change(command, operator)
+    else:
+        proposer.propose(command, operator=operator)
+
+
+def _propose_once(
+    request: api.ChangeRequest, operator: str, proposer: Proposer, run_leader: RunLeader | None
+) -> None:
+    """The id is stored even if `request` changes nothing now, because its repetition could."""
+    request_id = request.request_id if isinstance(request, api.IdentifiedRequest) else b""
+    if request_id in proposer.proposed.request_ids:
+        return
+    _propose_commands(request, request_id, operator, proposer, run_leader)
+    if request_id and request_id not in proposer.proposed.request_ids:
+        proposer.propose(commands.RecordRequest(request_id=request_id), operator=operator)
+
+
+def _propose_commands(
+    request: api.ChangeRequest,
+    request_id: bytes,
+    operator: str,
+    proposer: Proposer,
+    run_leader: RunLeader | None,
+) -> None:
+    state = proposer.proposed
+    run = state.run if state.run and not state.run.is_finished else None
+    match request:
+        case api.RunRequest() if not _is_for_run(request, state.run):
+            is_ended = any(past.run_id.hex() == request.run_id for past in state.past_runs)
+            if not (is_ended and isinstance(request, api.StopRun)):
+                raise GpslError("another run has started since this command began; see `gpsl status`")
+        case api.StartRun():
+            if any(known and known.run_id == request.run_id for known in (*state.past_runs, state.run)):
+                return
+            if run:
+                raise GpslError(f"run {run.run_id.hex()} has not finished; `gpsl run stop` ends it")
+            if metric := request.settings.training.early_stopping_metric:
+                MetricGoal.parse(metric)
+            TrainingHours(request.settings.cluster.training_hours, request.settings.cluster.time_zone)
+            blobs = [request.weights] if isinstance(request, StartRunFromWeights) else []
+            weights_digest = blobs[0].digest if blobs else None
+            settings = _choose_sample_order(request, state.run is not None, weights_digest)
+            command = commands.StartRun(request.run_id, settings, weights_digest, request.pause_step)
+            proposer.propose(command, blobs, operator)
+        case api.ContinueRun():
+            revoked_clients = [client for client, entry in enumerate(state.clients) if not entry.serials]
+            continuation = plan_continuation(state.run, request, revoked_clients)
+            if state.run and has_inherited_seals(state.run) and _changes_only_length(state.run, continuation):
+                alternative = "With another --lr-factor, it applies at once and discards them"
+                if continuation.max_steps and continuation.max_steps <= get_last_sealed_step(state.run):
+                    alternative += ". After those steps, `gpsl run stop` replaces this --max-steps"
+                raise build_discard_error(state.run, "another --epochs or --max-steps", alternative)
+            _propose_row_change(continuation, operator, proposer, run_leader)
+            exclude_revoked_clients(proposer, run_leader)
+            depart_leaving_clients(proposer, run_leader)
+        case api.ChangeSettings() if state.run and not state.run.is_stopped:  # A finished run may continue.
+            values = check_cluster_changes({"cluster": request.values})
+            change = commands.ChangeSettings(values, request_id=request_id)
+            cluster = change.update_settings(state.run.settings).cluster
+            TrainingHours(cluster.training_hours, cluster.time_zone)
+            if cluster != state.run.settings.cluster:
+                proposer.propose(change, operator=operator)
+        case api.RegisterClients():
+            check_registration(state, request)
+            registration = commands.RegisterClients(
+                request.certificates,
+                request.revokes_others,
+                lifts_drop=request.purpose == "admit",
+                expires_at=request.expires_at,
+                request_id=request_id,
+            )
+            proposer.propose(registration, operator=operator)
+            if run_leader:
+                for client in _find_clients(proposer, [name for name, _ in request.certificates]):
+                    run_leader.membership.offer_return(client)
+        case api.RevokeClient():
+            (client,) = _find_clients(proposer, [request.name])
+            proposer.propose(commands.RevokeClient(client, request_id=request_id), operator=operator)
+            if run:
+                _exclude_clients([client], "revoked", operator, proposer, run_leader)
+        case api.StopRun() if state.run:  # A finished run could still continue.
+            if not state.run.is_stopped:
+                proposer.propose(commands.StopRun(), operator=operator)
+        case _ if run is None:
+            raise GpslError("no run is in progress")
+        case api.DropClients():
+            _exclude_clients(
+                _find_clients(proposer, request.names), "operator", operator, proposer, run_leader, request_id
+            )
+        case api.AcceptLoss():
+            if run_leader is None:
+                raise GpslError("the leader has just changed; see `gpsl status`, and repeat this command")
+            _accept_loss(request, operator, proposer, run_leader)
+        case api.AcceptInputs():
+            proposer.propose(commands.AcceptInputs(_find_clients(proposer, request.names)), operator=operator)
+        case api.AcceptBuild() if run.build and run.build.task_digest and not request.build.task_digest:
+            raise GpslError(f"replica {request.replica_id} has not loaded the Task; see `gpsl status`")
+        case api.AcceptBuild():
+            build = commands.RecordBuild(
+                run.step_count, request.replica_id, request.build, request_id=request_id
+            )
+            proposer.propose(build, operator=operator)
+        case api.PauseRun():
+            step = run.step_count if request.step is None else request.step
+            error = run.error if step <= run.step_count else ""  # Only a resumption clears it.
+            proposer.propose(commands.PauseRun(step, error, request_id=request_id), operator=operator)
+        case api.ResumeRun():
+            proposer.propose(commands.PauseRun(None, request_id=request_id), operator=operator)
+
+
+def _is_for_run(request: api.RunRequest, run: RunState | None) -> bool:
+    if run is None or request.run_id is None:
+        return True
+    return request.run_id in (run.run_id.hex(), run.predecessor and run.predecessor.run_id)
+
+
+def _changes_only_length(run: RunState, continuation: commands.ContinueRun) -> bool:
+    """Another factor is not refused, because the sealed windows may diverge at the current one."""
+    has_same_factor = continuation.learning_rate_factor == run.learning_rate_factor
+    return has_same_factor and continuation.update_settings(run.settings) != run.settings
+
+
+def exclude_revoked_clients(proposer: Proposer, run_leader: RunLeader | None) -> None:
+    """A revocation has no departure yet if the run had finished, or if a failover lost that entry."""
+    state = proposer.proposed
+    if (run := state.run) is None or run.is_finished:
+        return
+    clients = [c for c in sorted({*run.holdings, *run.departures}) if not state.clients[c].serials]
+    if clients := [c for c in clients if not is_excluded_by_operator(run.departures.get(c))]:
+        _exclude_clients(clients, "revoked", "", proposer, run_leader)
+
+
+def depart_leaving_clients(proposer: Proposer, run_leader: RunLeader | None) -> None:
+    """Apply the announcements that a continued run got while it was finished."""
+    run = proposer.proposed.run
+    if run and run.leaving_clients and not (run.is_finished or run.sealed_windows):
+        departures = [build_departure(run, c, "announced", True) for c in sorted(run.leaving_clients)]
+        _propose_row_change(
+            commands.DepartClients(departures, build_withdrawal(run)), "", proposer, run_leader
+        )
+
+
+def _accept_loss(request: api.AcceptLoss, operator: str, proposer: Proposer, run_leader: RunLeader) -> None:
+    run, inventory, loss = proposer.proposed.run, run_leader.opener.inventory, request.loss
+    assert run
+    absent_clients = _find_clients(proposer, loss.absent_clients)
+    run_leader.changes.discard_sealed_windows(loss.sealed_attempt, operator)
+    _discard_sealed_windows(absent_clients, operator, proposer, run_leader)
+    shortfalls = {_find_clients(proposer, [name])[0]: count for name, count in loss.shortfalls.items()}
+    # How many more samples the held clients cannot read is known only at the end of the epoch.
+    held_counts = {c: run.holdings.get(c, 0) for c in _find_clients(proposer, loss.unreadable_clients)}
+    departing_clients = [
+        c for c in absent_clients if run.is_present(c) or run.departures[c].reason in commands.GUARDED_REASONS
+    ]
+    if shortfalls or held_counts or departing_clients:
+        counts = Counter(run.accepted_unreadable_counts) | Counter(run.get_unreadable_counts())
+        unreadable_counts = dict(counts) | held_counts if shortfalls or held_counts else {}
+        request_id = b"" if departing_clients else request.request_id  # Only the last entry may carry it.
+        acceptance = commands.AcceptLoss(shortfalls, unreadable_counts, request_id=request_id)
+        proposer.propose(acceptance, operator=operator)
+    if departing_clients:
+        sample_counts = inventory.get_sample_counts() if inventory else {}
+        run_leader.membership.accept_absences(departing_clients, sample_counts, operator, request.request_id)
+
+
+def _choose_sample_order(request: api.StartRun, has_run: bool, weights_digest: bytes | None) -> RunSettings:
+    """Without an explicit seed, give the run an order that no earlier run has had.
+
+    Two runs with equal batches give two gradient sums that differ only in a changed sample, which reveals its
+    input. A later run's order follows from its random id, so a repeated request gets the same one.
+    `training.seed` stays: another `random_split` would validate on samples that an earlier run trained on.
+    """
+    settings, seed = request.settings, request.settings.training.sample_order_seed
+    is_first = not (has_run or request.has_earlier_run)
+    settings = replace(settings, has_first_run_order=is_first and seed is None)
+    if seed is None and not is_first:
+        seed = derive_order_seed(request.run_id)
+    elif seed is None and weights_digest:  # Another cluster may have trained the weights with the same seed.
+        seed = settings.training.seed ^ int.from_bytes(weights_digest[:6], "little")
+    return replace(settings, training=replace(settings.training, sample_order_seed=seed))
+
+
+def _find_clients(proposer: Proposer, names: list[str]) -> list[int]:
+    indices = proposer.proposed.get_client_indices()
+    if unknown_names := [name for name in names if name not in indices]:
+        raise GpslError(f"no client is named {unknown_names[0]!r}; `gpsl clients list` shows the names")
+    return sorted({indices[name] for name in names})

@@ -1,0 +1,1 @@
+"""The windows in flight, from the forward request to the commit."""

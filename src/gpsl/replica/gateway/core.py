@@ -1,0 +1,381 @@
+"""A gateway's protocol logic, without I/O: admits peers, keeps their sessions and routes messages.
+
+Rules:
+- Identity and role come from the certificate, and a client's certificate must be in the roster.
+- A session exists only while this replica leads, for a client whose chain is a prefix of the leader's.
+- A session belongs to one process of the client until it closes or is silent.
+"""
+
+import itertools
+import logging
+from collections.abc import Callable
+from datetime import datetime
+
+import msgspec
+
+from gpsl.errors import NON_FINITE_GRADIENT
+from gpsl.ledger.chain import ChainStore
+from gpsl.protocol import client_messages as wire
+from gpsl.protocol import operator_messages
+from gpsl.protocol.signed_revocations import RevocationSigner
+from gpsl.release import describe_mismatch
+from gpsl.replica.gateway.chain_feed import ChainFeed
+from gpsl.replica.gateway.pacing import Flow, Pacer, Priority
+from gpsl.replica.gateway.peer import Channel, Peer
+from gpsl.replica.gateway.revocation_exchange import RevocationExchange
+from gpsl.replica.gateway.traffic import TrafficMeter
+from gpsl.replica.gateway.window_relay import WindowRelay
+from gpsl.replica.gateway.windows import InvalidReplyError
+from gpsl.replica.messages import gateway_messages as local
+from gpsl.source_code import describe_code_difference
+from gpsl.transport.arena import SharedMemory
+from gpsl.transport.key_agreement import MaskingKey
+from gpsl.transport.tls import Identity
+
+logger = logging.getLogger(__name__)
+
+MAX_OBSOLETE_BACKLOG_BYTES = 2**20
+
+
+class Gateway:
+    def __init__(
+        self,
+        emit: Callable[[local.GatewayEvent], None],
+        open_chain: Callable[[bytes], ChainStore],
+        arena: SharedMemory,
+        pacer: Pacer | None = None,
+        is_valid_key: Callable[[MaskingKey, bytes], bool] = lambda *_: True,
+        signer: RevocationSigner | None = None,
+    ) -> None:
+        self._emit = emit
+        self._pacer = pacer
+        self._is_valid_key = is_valid_key
+        self._revocations = signer and RevocationExchange(emit, signer)
+        self._chain = ChainFeed(open_chain, self._handle_chain_damage)
+        self._relay = WindowRelay(emit, arena, self._chain, self._find_responsive_session)
+        self._connection_ids = itertools.count()
+        self._batch_count = 0
+        self._peers: dict[int, Peer] = {}
+        self._sessions: dict[int, Peer] = {}
+        self._traffic = TrafficMeter()
+        self._admitted_clients: set[int] = set()
+        """Since the last `ObserveClients`. Their connections may have closed again."""
+        self._roster = local.Roster([], departure_timeout_s=300.0)
+        self._client_indices: dict[str, int] = {}
+        self._leadership: local.Leadership | None = None
+
+    @property
+    def heartbeat_interval_s(self) -> float:
+        return wire.get_heartbeat_interval_s(self._roster.departure_timeout_s)
+
+    def add_peer(
+        self,
+        identity: Identity,
+        certificate: bytes,
+        expires_at: datetime,
+        channel: Channel,
+        is_remote: bool = False,
+    ) -> Peer:
+        flow = Flow(self._pacer, channel) if self._pacer and is_remote else None
+        peer = Peer(next(self._connection_ids), identity, certificate, expires_at, channel, flow)
+        self._peers[peer.connection_id] = peer
+        return peer
+
+    def remove_peer(self, peer: Peer, frame_error: str | None = None) -> None:
+        if frame_error:
+            self._report_problem(peer, frame_error)
+        self._peers.pop(peer.connection_id, None)
+        if peer.flow:
+            peer.flow.close()
+        if peer.client is not None and self._sessions.get(peer.client) is peer:
+            del self._sessions[peer.client]
+            self._traffic.end_session(peer.client)
+            self._emit(local.SessionClosed(peer.client))
+
+    def handle_heartbeat_timer(self) -> None:
+        contacts, queued_clients = [], []
+        for peer in list(self._peers.values()):
+            is_uploading = peer.measure_upload()
+            silent_intervals = peer.silence.update_counter(peer.channel.received_bytes)
+            if silent_intervals * self.heartbeat_interval_s > self._roster.departure_timeout_s:
+                self._abort_peer(peer)
+            elif peer.flow and peer.flow.has_downloads and peer.is_silent:
+                self._abort_peer(peer)  # Each queued part would restart the client's own timer.
+            elif peer.client is not None:
+                has_session = self._sessions.get(peer.client) is peer
+                if has_session and not silent_intervals:
+                    contacts.append(peer.client)
+                    if is_uploading or (peer.flow and peer.flow.is_waiting_for_budget):
+                        queued_clients.append(peer.client)
+                if not peer.is_silent and not peer.channel.get_unsent_bytes():
+                    peer.channel.send(
+                        *(self._chain.take_updates(peer) if has_session else ()), wire.Heartbeat()
+                    )
+            elif peer.identity.role == "operator" and not (peer.has_sent_request or silent_intervals):
+                peer.channel.send(wire.Heartbeat())  # Buffers on the way hide an upload's progress from it.
+        if contacts:
+            self._emit(local.Contact(contacts, queued_clients, self.heartbeat_interval_s))
+
+    def handle_peer_message(
+        self, peer: Peer, message: wire.ClientMessage | operator_messages.FromOperator
+    ) -> None:
+        if peer.client is not None and not peer.is_expiry_reported:
+            # Not at admission: `gpsl client --check` sends only `Hello`, maybe with a bundle not yet in use.
+            peer.is_expiry_reported = True
+            self._emit(local.CertificateInUse(peer.client, peer.identity.serial, peer.expires_at))
+        if isinstance(message, wire.Heartbeat):
+            return
+        peer.has_complete_message |= not isinstance(
+            message, wire.ActivationRows | wire.Pong | wire.UploadOffer
+        )
+        if not peer.has_sent_hello:
+            self._handle_hello(peer, message)
+        elif peer.client is None:
+            if isinstance(message, operator_messages.OperatorRequest):
+                peer.has_sent_request = True
+                self._emit(local.FromOperator(peer.connection_id, peer.identity.name, message))
+        elif isinstance(message, wire.Pong) and peer.flow:
+            peer.flow.handle_pong(message)
+        elif isinstance(message, wire.Join):
+            self._open_session(peer, peer.client, message)
+        elif isinstance(message, wire.Problem):
+            if not (message.detail == NON_FINITE_GRADIENT and self._relay.report_non_finite_gradients(peer)):
+                self._report_problem(peer, message.detail, message.is_outage)
+        elif isinstance(message, wire.DatasetLoaded):
+            if self._leadership:
+                self._emit(local.FromClient(peer.client, message))
+        elif self._sessions.get(peer.client) is peer:
+            try:
+                if not (peer.has_worker or isinstance(message, wire.Leave | wire.Pong)):
+                    raise InvalidReplyError("a client that has not proved its Task code can only leave")
+                if peer.flow:
+                    peer.flow.handle_message(message)
+                if isinstance(message, wire.WindowReply):
+                    self._relay.handle_reply(peer, peer.client, message)
+                elif isinstance(message, wire.ClientEvent):
+                    self._emit(local.FromClient(peer.client, message))
+            except InvalidReplyError as error:
+                self._refuse_peer(peer, str(error))
+
+    def handle_command(self, command: local.GatewayCommand) -> None:
+        match command:
+            case local.ForwardBatch():
+                self._batch_count += 1
+                self._relay.send_forward_requests(command, self._batch_count)
+            case local.ReviseWindow():
+                self._relay.revise_window(command, self._sessions)
+            case local.BackwardBatch():
+                self._batch_count += 1
+                self._relay.send_backward_requests(command, self._batch_count)
+            case local.MaskingKeys():
+                self._relay.masking_keys |= command.keys
+            case local.Barrier():
+                self._relay.release_spans(command.released_offsets)
+                self._emit(local.BarrierPassed(command.barrier_id))
+            case local.ChainExtended():
+                self._set_link_count(command.link_count)
+                for peer in self._sessions.values() if command.is_final else ():
+                    peer.channel.send(*self._chain.take_updates(peer))
+            case local.BeginAttempt():
+                self._relay.attempt = command
+                for peer in list(self._sessions.values()):
+                    peer.outstanding.clear()
+                    # The second condition bounds the memory behind a client that does not read.
+                    if peer.is_silent or peer.channel.get_unsent_bytes() > MAX_OBSOLETE_BACKLOG_BYTES:
+                        self._abort_peer(peer)
+            case local.SetAllocations():
+                self._relay.attempt = command
+            case local.SendToClient():
+                if session := self._find_responsive_session(command.client):
+                    self._send_control_request(session, command)
+            case local.CloseSession():
+                if (session := self._sessions.get(command.client)) and command.is_refused:
+                    self._refuse_peer(session, wire.SECOND_PROCESS_DETAIL, is_reported=False)
+                elif session:
+                    self._abort_peer(session)
+            case local.ObserveClients():
+                self._observe_clients(command)
+            case local.ReplyToOperator():
+                if operator := self._peers.get(command.connection_id):
+                    (operator.send_reply or operator.channel.send)(command.reply)
+            case local.Roster():
+                self._update_roster(command)
+            case local.ReportTraffic():
+                self._emit(local.ClientTraffic(self._traffic.take_activities()))
+            case local.Leadership():
+                self._traffic = TrafficMeter()
+                self._end_sessions()
+                self._leadership = command
+                self._set_link_count(command.link_count)
+                self._chain.open_run(command.run_id)
+                for peer in self._peers.values():
+                    self._announce_leadership(peer)
+            case local.SettingsChanged() if leadership := self._leadership:
+                leadership.settings = msgspec.structs.replace(leadership.settings, cluster=command.cluster)
+                interval_s = wire.get_heartbeat_interval_s(command.cluster.departure_timeout_s)
+                for peer in self._peers.values():
+                    if peer.client is not None:
+                        peer.channel.send(wire.HeartbeatInterval(interval_s))
+            case local.Resignation():
+                self._end_sessions()
+                self._leadership = None
+
+    def _handle_chain_damage(self, detail: str) -> None:
+        """No client joins or is blamed until the coordinator has rebuilt the file and leads again."""
+        self._leadership = None
+        self._emit(local.ChainDamaged(detail))
+
+    def _set_link_count(self, link_count: int) -> None:
+        self._chain.link_count = link_count
+        if self._pacer:
+            self._pacer.next_commit_window = link_count - 1  # The first link is that of the initial weights.
+
+    def _end_sessions(self) -> None:
+        for peer in self._sessions.values():
+            if peer.flow:
+                peer.flow.cancel_transfers()
+        self._sessions.clear()
+
+    def _observe_clients(self, command: local.ObserveClients) -> None:
+        probes = dict(command.probed_clients)
+        clients = {*command.clients, *probes}
+        heard_clients, self._admitted_clients = clients & self._admitted_clients, set()
+        for peer in self._peers.values() if clients else ():
+            if peer.client is not None and peer.client in clients:
+                if peer.channel.received_bytes != peer.observed_bytes:
+                    peer.observed_bytes = peer.channel.received_bytes
+                    heard_clients.add(peer.client)
+                if peer.client in probes and not peer.is_silent and not peer.channel.get_unsent_bytes():
+                    peer.channel.send(wire.Probe(probes[peer.client]))
+        self._emit(local.HeardClients(sorted(heard_clients)))
+
+    def _update_roster(self, roster: local.Roster) -> None:
+        previous_replicas, self._roster = self._roster.replicas, roster
+        self._client_indices = {client.name: index for index, client in enumerate(roster.clients)}
+        for peer in list(self._peers.values()):
+            if peer.client is not None and roster.replicas != previous_replicas:
+                peer.channel.send(wire.Admission(peer.client, roster.replicas))
+                if peer.is_silent:  # The client would take that message for a working connection.
+                    peer.channel.close()
+                    self.remove_peer(peer)
+                    continue
+            if peer.has_sent_hello:
+                self._admit_peer(peer)
+
+    def _handle_hello(self, peer: Peer, message: object) -> None:
+        if not isinstance(message, wire.Hello):
+            self._refuse_peer(peer, "the first message must be Hello")
+        elif message.protocol_version != wire.PROTOCOL_VERSION:
+            peer.client = self._find_client(peer.identity)  # The status then names it.
+            versions = wire.PROTOCOL_VERSION, message.protocol_version, message.release
+            self._refuse_peer(peer, describe_mismatch(*versions, f"the {peer.identity.role}"))
+        elif peer.identity.role == "replica":
+            self._refuse_peer(peer, "a replica's certificate is not valid on the client port")
+        else:
+            peer.has_sent_hello, peer.reported_revocations = True, message.revocations
+            self._admit_peer(peer)
+
+    def _admit_peer(self, peer: Peer) -> None:
+        if self._revocations and self._roster.replicas:  # A refused client may also have lost revocations.
+            self._revocations.update_peer(peer, self._roster)
+        if peer.identity.role != "client" or not self._roster.clients:
+            return  # A client waits until this replica has applied the roster.
+        if (client := self._find_client(peer.identity)) is None:
+            self._refuse_peer(peer, f"the certificate of {peer.identity.name!r} is revoked or not registered")
+        elif peer.client is None:
+            peer.client = client
+            self._admitted_clients.add(client)
+            peer.channel.send(wire.Admission(client, self._roster.replicas))
+            self._announce_leadership(peer)
+
+    def _find_client(self, identity: Identity) -> int | None:
+        client = self._client_indices.get(identity.name) if identity.role == "client" else None
+        return (
+            client if client is not None and identity.serial in self._roster.clients[client].serials else None
+        )
+
+    def _announce_leadership(self, peer: Peer) -> None:
+        if (leadership := self._leadership) and peer.client is not None:
+            peer.channel.send(
+                wire.Announcement(
+                    leadership.term,
+                    leadership.run_id,
+                    leadership.settings,
+                    peer.client,
+                    self._chain.link_count,
+                    task_digest=leadership.task_digest,
+                    task_files=leadership.task_files,
+                    previous_run_id=leadership.previous_run_id,
+                )
+            )
+
+    def _open_session(self, peer: Peer, client: int, join: wire.Join) -> None:
+        leadership = self._leadership
+        if leadership is None or (join.term, join.run_id) != (leadership.term, leadership.run_id):
+            return
+        has_prefix = self._chain.has_prefix(join.link_count, join.chain_hash)
+        if self._chain.is_damaged:
+            return
+        previous = self._sessions.get(client)
+        masking_key = msgspec.structs.replace(join.masking_key, certificate=peer.certificate)
+        difference = describe_code_difference(join.task_files, leadership.task_files)
+        if join.has_worker and difference:
+            self._refuse_peer(peer, difference)
+        elif join.has_worker and join.fingerprint != leadership.fingerprint:
+            self._refuse_peer(
+                peer, "the client's Task builds a different client model than the coordinator's"
+            )
+        elif not has_prefix:
+            self._refuse_peer(peer, "the client saw commits that the leader does not have")
+        elif not self._is_valid_key(masking_key, join.run_id):  # Its neighbors would fail in its place.
+            self._refuse_peer(peer, "the client's masking key is invalid, or not signed by it for this run")
+        elif previous and previous.process_id != join.process_id and not previous.is_silent:
+            self._refuse_peer(peer, wire.SECOND_PROCESS_DETAIL, is_reported=False)
+            self._emit(local.SessionRefused(client))
+        elif previous is not peer:  # Two announcements of one term may both be answered after the second.
+            if previous:
+                self._abort_peer(previous)
+            self._sessions[client] = peer
+            self._traffic.begin_session(client, peer.channel)
+            peer.process_id, peer.has_worker = join.process_id, join.has_worker
+            peer.window_digests.clear()
+            peer.outstanding.clear()
+            if peer.flow:
+                peer.flow.cancel_transfers()
+            peer.weights_digest, peer.neighbor_keys = b"", {}
+            peer.link_count = max(join.link_count - 1, 0)  # The client compares its last link too.
+            peer.channel.send(*self._chain.take_updates(peer))
+            self._emit(local.SessionOpened(client, masking_key, join.process_id, join.refusal_age_s))
+
+    def _find_responsive_session(self, client: int) -> Peer | None:
+        """Abort a silent session. The coordinator repeats its requests in the next one."""
+        if (session := self._sessions.get(client)) and session.is_silent:
+            self._abort_peer(session)
+            return None
+        return session
+
+    def _send_control_request(self, peer: Peer, command: local.SendToClient) -> None:
+        peer.allow_reply(command.reply_bytes)
+        if isinstance(request := command.request, wire.ValidationRequest) and request.is_paced:
+            if peer.flow:
+                peer.channel.send(*self._chain.take_updates(peer))
+                peer.flow.queue_download(Priority(self._batch_count, 0, 0), iter([request]))
+                return
+            request.is_paced = False
+        peer.channel.send(*self._chain.take_updates(peer), request)
+
+    def _report_problem(self, peer: Peer, detail: str, is_outage: bool = False) -> None:
+        if peer.client is not None and self._leadership:
+            problem = wire.Problem(detail[: wire.MAX_DETAIL_CHARACTERS], is_outage)
+            self._emit(local.FromClient(peer.client, problem))
+        else:
+            logger.warning("%s %r: %s", peer.identity.role, peer.identity.name, detail)
+
+    def _refuse_peer(self, peer: Peer, detail: str, is_reported: bool = True) -> None:
+        peer.channel.send(wire.Refusal(detail))
+        peer.channel.close()
+        self.remove_peer(peer, detail if is_reported else None)
+
+    def _abort_peer(self, peer: Peer) -> None:
+        peer.channel.abort()
+        self.remove_peer(peer)

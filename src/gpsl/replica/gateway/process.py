@@ -1,0 +1,145 @@
+"""The gateway process: runs a `Gateway` on TLS connections."""
+
+import asyncio
+import functools
+import gc
+import ipaddress
+import logging
+import socket
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+import msgspec
+
+from gpsl.errors import GpslError
+from gpsl.ledger.chain import ChainFile
+from gpsl.ledger.replica_files import ReplicaFiles
+from gpsl.protocol import client_messages, operator_messages
+from gpsl.protocol.signed_revocations import RevocationSigner
+from gpsl.replica.gateway.blob_transfers import BlobTransfers
+from gpsl.replica.gateway.core import Gateway
+from gpsl.replica.gateway.pacing import Pacer
+from gpsl.replica.gateway.peer import Peer
+from gpsl.replica.messages import gateway_messages as local
+from gpsl.transport.arena import Arena
+from gpsl.transport.compression import CpuBudget, FrameCodec
+from gpsl.transport.connection import Connection, attach_local_socket
+from gpsl.transport.framing import MAX_FRAME_BYTES, FrameError
+from gpsl.transport.heartbeat import HeartbeatTimer
+from gpsl.transport.key_agreement import is_valid_masking_key
+from gpsl.transport.listening import LISTEN_BACKLOG
+from gpsl.transport.shared_buffer import BufferChannel
+from gpsl.transport.tls import (
+    Credentials,
+    build_server_context,
+    get_peer_certificate,
+    get_peer_expiry,
+    get_peer_identity,
+)
+from gpsl.transport.tls_stream import TlsServerStream
+
+logger = logging.getLogger(__name__)
+
+_client_decoder = msgspec.msgpack.Decoder(client_messages.ClientMessage)
+_operator_decoder = msgspec.msgpack.Decoder(operator_messages.FromOperator)
+
+
+class GatewayConfig(msgspec.Struct):
+    listener_descriptors: list[int]
+    bundle_directory: str
+    state_directory: str
+    arena_descriptor: int
+    buffer_descriptor: int = -1
+
+
+async def serve_gateway(config: GatewayConfig, coordinator_socket: socket.socket) -> None:
+    """Serve until the coordinator closes the socket."""
+    loop = asyncio.get_running_loop()
+    files = ReplicaFiles(Path(config.state_directory))
+    closed = asyncio.Event()
+    events: list[local.GatewayEvent] = []
+
+    def flush_events() -> None:
+        coordinator.send(local.GatewayEvents(events))
+        events.clear()
+
+    def emit_event(event: local.GatewayEvent) -> None:
+        if not events:
+            loop.call_soon(flush_events)
+        events.append(event)
+
+    def handle_command(command: local.GatewayCommand) -> None:
+        gateway.handle_command(command)
+        timer.set_interval(gateway.heartbeat_interval_s)
+
+    credentials = Credentials.from_directory(Path(config.bundle_directory))
+    gateway = Gateway(
+        emit_event,
+        lambda run_id: ChainFile(files.get_chain_path(run_id)),
+        Arena(config.arena_descriptor),
+        Pacer(time.monotonic, loop.call_later),
+        is_valid_masking_key,
+        RevocationSigner(credentials),
+    )
+    timer = HeartbeatTimer(gateway.heartbeat_interval_s, gateway.handle_heartbeat_timer)
+    coordinator = Connection(
+        msgspec.msgpack.Decoder(local.GatewayCommand), handle_command, lambda _: closed.set()
+    )
+    coordinator.encoder = BufferChannel(config.buffer_descriptor).encoder
+    await attach_local_socket(coordinator_socket, coordinator)
+    context = build_server_context(credentials)
+    budget = CpuBudget()
+    servers = [
+        await loop.create_server(
+            lambda: TlsServerStream(context, _accept_connection(gateway, emit_event, files, budget)),
+            sock=socket.socket(fileno=descriptor),
+            backlog=LISTEN_BACKLOG,
+        )
+        for descriptor in config.listener_descriptors
+    ]
+    gc.freeze()
+    await closed.wait()
+    for server in servers:
+        server.close()
+
+
+def _accept_connection(
+    gateway: Gateway, emit: Callable[[local.GatewayEvent], None], files: ReplicaFiles, budget: CpuBudget
+) -> Connection:
+    peer: Peer | None = None
+
+    def handle_open() -> None:
+        nonlocal peer
+        try:
+            identity = get_peer_identity(connection.transport)
+        except GpslError as error:
+            logger.warning("refused a connection: %s", error)
+            connection.abort()
+            return
+        transport = connection.transport
+        address = transport.get_extra_info("peername")
+        is_remote = address is not None and not ipaddress.ip_address(address[0]).is_loopback
+        peer = gateway.add_peer(
+            identity, get_peer_certificate(transport), get_peer_expiry(transport), connection, is_remote
+        )
+        connection.on_message = functools.partial(gateway.handle_peer_message, peer)
+        if identity.role == "operator":
+            connection.decoder = _operator_decoder
+            connection.set_max_frame_bytes(MAX_FRAME_BYTES)
+            connection.on_message = BlobTransfers(
+                gateway, peer, emit, files.consensus_directory
+            ).handle_message
+        else:
+            connection.set_codec(FrameCodec(budget, follows_peer=True))
+
+    def handle_close(error: Exception | None) -> None:
+        if peer:
+            gateway.remove_peer(
+                peer, f"it sent a bad frame: {error}" if isinstance(error, FrameError) else None
+            )
+
+    connection = Connection(
+        _client_decoder, lambda _: None, handle_close, handle_open, client_messages.MAX_CONTROL_FRAME_BYTES
+    )
+    return connection

@@ -1,0 +1,256 @@
+"""The trainer: runs the leader's speculative steps. It takes messages and emits messages, without I/O.
+
+Windows train in the order of their requests. A client-side update runs between two server-side steps, so a
+commit never waits for a whole window. `Restore` discards everything that is queued or running.
+"""
+
+import time
+from collections import deque
+from collections.abc import Callable, Generator, Iterator
+from contextlib import nullcontext
+from typing import NamedTuple
+
+import numpy as np
+import torch
+
+from gpsl.errors import DivergenceError, TaskError
+from gpsl.model.gradients import split_gradients
+from gpsl.model.loading import describe_exception
+from gpsl.model.state.codec import Snapshot
+from gpsl.protocol.fixed_point import GradientRangeError, add_partial_sums, decode_mean_gradient
+from gpsl.protocol.masking import remove_sum_mask
+from gpsl.replica.messages import trainer_messages as messages
+from gpsl.replica.messages.window_buffer import WindowBuffer
+from gpsl.replica.trainer.cpu.wait_policy import WaitPolicy, apply_wait_policy
+from gpsl.replica.trainer.engine import CLIENT_TREE_COUNT, TrainingEngine, Window
+from gpsl.replica.trainer.evaluation.evaluator import Evaluator
+from gpsl.replica.trainer.model_description import describe_model
+from gpsl.replica.trainer.step.client_update import TrainedWindow
+from gpsl.replica.trainer.task_check import TaskCheck
+from gpsl.settings import RunSettings
+from gpsl.storage.blobs import BlobError
+from gpsl.transport.arena import Bytes, SharedMemory
+from gpsl.transport.shared_buffer import Blob, BlobBuilder, Content, PrefixCallback, build_blob
+
+DeferredReply = Callable[[], messages.TrainerReply]
+"""Finishes the hash and the copy of a state, which another thread can do while training continues."""
+
+
+class _PendingWindow(NamedTuple):
+    """A window that waits for its client-side update."""
+
+    trained: TrainedWindow
+    state: BlobBuilder
+    trains_client: bool
+    gradient_sums: Bytes
+    step_s: float
+
+
+class Trainer:
+    def __init__(
+        self,
+        device: torch.device,
+        send: Callable[[messages.TrainerReply | DeferredReply], None],
+        arena: SharedMemory,
+        read_blob: Callable[[bytes], bytes],
+    ) -> None:
+        """`send` is called from other threads too."""
+        self._arena = arena
+        self._read_blob = read_blob
+        self._device = device
+        self._send = send
+        self._run_id: bytes | None = None
+        self._attempt: int | None = None
+        self._jobs: deque[Iterator[None]] = deque()
+        self._pending: dict[int, _PendingWindow] = {}
+        self._step_error: BaseException | None = None
+        """Waits for the updates of the earlier windows, which may be sealed or bring a trial's verdict."""
+        self._settings: RunSettings
+        self._engine: TrainingEngine
+        self._evaluator: Evaluator
+        self._restore_request: messages.Restore
+        self._last_weights: memoryview | None = None
+        self._is_task_checked = False
+        self._wait_policy = WaitPolicy()
+
+    @property
+    def has_work(self) -> bool:
+        """Whether a step can run now. `client_rates.py` says which steps wait for a client-side update."""
+        return bool(self._jobs) and (not self._pending or self._engine.model.is_pipelined)
+
+    def handle_request(self, request: messages.TrainerRequest) -> None:
+        try:
+            match request:
+                case messages.Prepare():
+                    self._begin_attempt(None)
+                    self._prepare(request)
+                case messages.Initialize():
+                    self._begin_attempt(request.attempt)
+                    self._initialize(request)
+                case messages.Restore():
+                    self._begin_attempt(request.attempt)
+                    self._restore_state(request)
+                case messages.EndAttempt():
+                    if request.attempt == self._attempt:
+                        self._begin_attempt(None)
+                    self._send(messages.AttemptEnded(request.attempt))
+                case messages.TrainWindow():
+                    if request.repeats_weights:
+                        request.weights = self._last_weights
+                    self._last_weights = request.weights
+                    if request.attempt == self._attempt and not self._step_error:
+                        self._jobs.append(self._train_window(request))
+                case messages.ApplyGradient():
+                    if request.attempt == self._attempt:
+                        self._finish_window(request)
+                        if self._step_error:
+                            self._handle_step_error(self._step_error)
+                case messages.EndEvaluation():
+                    if hasattr(self, "_evaluator"):  # This process may have replaced the one that evaluated.
+                        self._evaluator.discard_rows()
+                case _:
+                    self._send(self._evaluator.handle_request(request, self._read_blob))
+        except BlobError as error:
+            assert self._attempt is not None
+            self._send(messages.StateUnreadable(self._attempt, str(error)))
+            self._begin_attempt(None)
+        except GradientRangeError as error:
+            assert self._attempt is not None
+            self._send(messages.GradientOutOfRange(self._attempt, error.exponents))
+            self._begin_attempt(None)
+        except BaseException as error:
+            self._fail_attempt(error)
+
+    def run_next_step(self) -> None:
+        try:
+            with apply_wait_policy(self._wait_policy) if torch.get_num_threads() > 1 else nullcontext():
+                next(self._jobs[0])
+        except StopIteration:
+            self._jobs.popleft()
+        except BaseException as error:
+            self._handle_step_error(error)
+
+    def _handle_step_error(self, error: BaseException) -> None:
+        if self._pending and self._is_device_usable():
+            self._step_error = error
+            self._jobs.clear()
+        else:
+            self._fail_attempt(error)
+
+    def _begin_attempt(self, attempt: int | None) -> None:
+        self._attempt, self._step_error = attempt, None
+        self._jobs.clear()
+        self._pending.clear()
+
+    def _fail_attempt(self, error: BaseException) -> None:
+        is_device_error = not self._is_device_usable()
+        fails_trial = isinstance(error, DivergenceError) and self._engine.client_updater.is_in_trial
+        self._send(
+            messages.TrainerFailed(
+                self._attempt, describe_exception(error), is_device_error, fails_trial, self._run_id
+            )
+        )
+        self._begin_attempt(None)
+
+    def _is_device_usable(self) -> bool:
+        """The exception's type does not tell: cuBLAS reports a sticky CUDA error as a `RuntimeError`."""
+        try:
+            torch.get_device_module(self._device).synchronize()
+        except RuntimeError:
+            return False
+        return True
+
+    def _prepare(self, request: messages.Prepare) -> None:
+        self._run_id, self._settings, self._is_task_checked = request.run_id, request.settings, False
+        self._engine = TrainingEngine(request.settings, self._device)
+        self._evaluator = Evaluator(request.settings, self._engine.model, self._device)
+        self._send(describe_model(self._engine.model, request.run_id))
+
+    def _initialize(self, request: messages.Initialize) -> None:
+        digest = request.initial_weights_digest
+        initial_weights = None if digest is None else self._read_blob(digest)
+        self._engine.initialize_state(request.pipeline, request.total_steps, initial_weights)
+        schedule = self._engine.client_updater.get_schedule(0)
+        build_blobs = self._complete_state(self._begin_state())
+        self._send(lambda: messages.Initialized(request.attempt, *build_blobs(), schedule))
+
+    def _restore_state(self, request: messages.Restore) -> None:
+        self._restore_request = request
+        self._engine.restore_state(memoryview(self._read_blob(request.state_digest)), request.plan)
+
+    def _check_task(
+        self, activations: memoryview, labels: memoryview
+    ) -> Generator[None, None, TaskError | None]:
+        plan = self._engine.plan
+        check = TaskCheck(self._settings, plan.layout, plan.total_steps, self._device, activations, labels)
+        error = yield from check.run_check(self._engine.model)
+        self._is_task_checked = error is None
+        self._restore_state(self._restore_request)
+        return error
+
+    def _train_window(self, request: messages.TrainWindow) -> Iterator[None]:
+        buffer = WindowBuffer(self._arena, request.span)
+        activations, labels = buffer.activations.reshape(-1).data, buffer.labels.reshape(-1).data
+        check_error = None
+        if request.completed_steps == 0 and not self._is_task_checked:
+            check_error = yield from self._check_task(activations, labels)
+        input_checksum = buffer.compute_input_checksum() if request.trains_client else b""
+
+        def report_gradients(_: object) -> None:
+            checksum = buffer.compute_gradient_checksum(self._settings.training.batch_size)
+            self._send(messages.WindowTrained(request.attempt, request.window, input_checksum, checksum))
+
+        batches = self._engine.server_trainer.decode_batches(
+            activations,
+            labels,
+            report_gradients if request.trains_client and not check_error else None,
+            buffer.activation_gradients.reshape(-1).data,
+        )
+        window = Window(request.window, request.completed_steps, request.weights_version, request.weights)
+        started_at = time.perf_counter()
+        trained = yield from self._engine.train_server_half(window, batches)
+        if check_error:
+            raise check_error
+        step_s = (time.perf_counter() - started_at) / trained.position.step_count
+
+        def send_prefix(content: Content, byte_count: int) -> None:
+            self._send(messages.StatePrefix(request.attempt, request.window, content, byte_count))
+
+        # The replicas keep one prefix, so only the next window to commit sends its own.
+        is_next = request.trains_client and not self._pending
+        state = self._begin_state(send_prefix if is_next else None)
+        self._pending[request.window] = _PendingWindow(
+            trained, state, request.trains_client, buffer.gradient_sums, step_s
+        )
+        if not request.trains_client:
+            self._send(messages.WindowTrained(request.attempt, request.window))
+
+    def _finish_window(self, request: messages.ApplyGradient) -> None:
+        pending, gradients = self._pending.pop(request.window), None
+        if pending.trains_client:
+            words = add_partial_sums(pending.gradient_sums[request.sum_indices], request.gradient_format)
+            if request.sum_key:
+                remove_sum_mask(np.frombuffer(words, request.gradient_format.word_dtype), request.sum_key)
+            gradient = torch.from_numpy(decode_mean_gradient(words, request.gradient_format))
+            gradients = split_gradients(gradient, self._engine.model.client.parameters)
+        schedule = self._engine.update_client_half(pending.trained, gradients)
+        build_blobs, mean_loss = self._complete_state(pending.state), pending.trained.mean_loss
+        self._send(
+            lambda: messages.WindowFinished(
+                request.attempt, request.window, mean_loss, *build_blobs(), schedule, pending.step_s
+            )
+        )
+
+    def _begin_state(self, on_prefix: PrefixCallback | None = None) -> BlobBuilder:
+        """Hash and copy the server half during the backward phase."""
+        snapshot, state = Snapshot(), BlobBuilder()
+        self._engine.save_server_state(snapshot)
+        state.begin_blob(snapshot.list_parts(CLIENT_TREE_COUNT), on_prefix)
+        return state
+
+    def _complete_state(self, state: BlobBuilder) -> Callable[[], tuple[Blob, Blob]]:
+        """Add the client half. Return a function that builds the blobs of its weights and of the state."""
+        snapshot = Snapshot()
+        self._engine.save_client_state(snapshot)
+        weights = self._engine.model.encode_client_weights()
+        return lambda: (build_blob([weights]), state.finish_blob(snapshot.list_tree_parts()))

@@ -1,0 +1,1 @@
+"""Computes validation metrics on a committed state."""

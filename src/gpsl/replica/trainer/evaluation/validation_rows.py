@@ -1,0 +1,160 @@
+"""Runs the server half on the batches of one evaluation, and repeats each on reordered rows."""
+
+import math
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+import torch
+from torch.utils._pytree import tree_flatten
+
+from gpsl.errors import TaskError
+from gpsl.ledger.layout import RowType
+from gpsl.model.task import Task
+from gpsl.model.tensors import decode_rows
+from gpsl.replica.trainer.evaluation.activation_store import ActivationStore
+from gpsl.replica.trainer.evaluation.evaluation_model import EvaluationModel, flatten_outputs
+from gpsl.replica.trainer.evaluation.output_check import OutputCheck, Outputs
+
+
+class Batch(NamedTuple):
+    outputs: Outputs
+    """Of the server half for `copy_count` copies of the samples, or of `Task.select_metric_inputs`."""
+    labels: torch.Tensor
+    loss: float
+    """Directly after the forward pass, or NaN if it is undefined."""
+    copy_count: int = 1
+    extent: range = range(0)
+    """Of the activations in the `ActivationStore`."""
+
+
+@dataclass
+class ClientRows:
+    first_row: torch.Tensor
+    """The activations of the client's first sample."""
+    batches: list[Batch] = field(default_factory=list)
+    check: OutputCheck = field(default_factory=OutputCheck)
+    error: Exception | None = None
+    """What the loss or `Task.select_metric_inputs` raised for a batch, if that method is overridden."""
+
+
+class ValidationRows:
+    """Holds the outputs and labels of all clients, because a pooled AUROC needs all of them."""
+
+    def __init__(
+        self, model: EvaluationModel, store: ActivationStore, row_type: RowType, batch_size: int
+    ) -> None:
+        self._model, self._batch_size = model, batch_size
+        self.store, self.row_type = store, row_type
+        self.clients: dict[int, ClientRows] = {}
+        self.has_selection = type(model.task).select_metric_inputs is not Task.select_metric_inputs
+
+    def add_rows(self, client: int, activations: memoryview, labels: torch.Tensor) -> None:
+        batch_bytes = self._batch_size * self.row_type.row_bytes
+        for index, batch_labels in enumerate(labels.split(self._batch_size)):
+            content = activations[index * batch_bytes : (index + 1) * batch_bytes]
+            rows = decode_rows(content, self.row_type)
+            stored = self.clients.setdefault(client, ClientRows(rows[0].clone()))
+            seed_key = f"{client} {len(stored.batches)}"
+            if self.has_selection:
+                self._add_selection(stored, self._model.run_forward_pass(rows, seed_key), batch_labels)
+                continue
+            copy_count = 2 if len(rows) == 1 < self._batch_size else 1  # `squeeze()` would remove one row.
+            rows = torch.cat([rows] * copy_count) if copy_count > 1 else rows
+            outputs = self._model.run_forward_pass(rows, seed_key)
+            stored.check.record_pass(outputs, len(rows))
+            loss = self._compute_batch_loss(outputs, torch.cat([batch_labels] * copy_count))
+            batch = Batch(outputs, batch_labels, loss, copy_count, self.store.append_rows(content))
+            stored.batches.append(batch)
+            if len(batch_labels) > 1:
+                self._check_permutation(stored.check, rows, outputs, seed_key)
+            self._check_first_rows(stored.check, [(stored.first_row, stored.batches[0]), (rows[0], batch)])
+            if not stored.check.has_combinable_shapes:
+                self.require_activations()
+
+    def finish_check(self) -> OutputCheck:
+        """Return the evidence of all clients, with that of joint passes on their first samples."""
+        check, clients = OutputCheck(), [stored for _, stored in sorted(self.clients.items())]
+        for stored in clients:
+            check.merge_check(stored.check)
+        samples = [(stored.first_row, stored.batches[0]) for stored in clients]
+        for start in range(0, len(samples), self._batch_size):  # Unlike the pairs, these have over two rows.
+            self._check_first_rows(
+                check, [samples[0], *samples[start : start + self._batch_size], samples[0]]
+            )
+        return check
+
+    def require_activations(self) -> None:
+        if self.store.discard_reason:
+            raise TaskError(
+                "the server model's outputs cannot be concatenated, so validation needs one forward pass on "
+                f"all activations, but {self.store.discard_reason}; return one row for each sample, in "
+                "dimension 0 and in the order of the input, or define Task.select_metric_inputs"
+            )
+
+    def read_activations(self, batches: list[Batch]) -> torch.Tensor:
+        return torch.cat([decode_rows(self.store.read_rows(x.extent), self.row_type) for x in batches])
+
+    def _add_selection(self, stored: ClientRows, outputs: Outputs, labels: torch.Tensor) -> None:
+        try:
+            loss = self._model.compute_loss(outputs, labels)
+            if math.isnan(loss) and any(x is not None and x.isnan().any() for x in outputs.leaves):
+                loss = math.inf  # The mean omits a batch whose labels are all ignored, but no divergence.
+            selection = self._model.task.select_metric_inputs(outputs.copy_tree(), labels.clone())
+            if not (isinstance(selection, tuple | list) and len(selection) == 2):
+                raise TaskError("select_metric_inputs must return a pair: the arguments of compute_metrics")
+            selected = flatten_outputs(selection, "select_metric_inputs", len(labels))
+            stored.batches.append(Batch(selected, labels, loss))
+        except Exception as error:  # One client's invalid label must not void the others' metrics.
+            stored.error = stored.error or error.with_traceback(None)
+
+    def _run_check_pass(self, check: OutputCheck, rows: torch.Tensor, seed_key: str) -> Outputs:
+        try:
+            outputs = self._model.run_forward_pass(rows, seed_key)
+        except Exception:  # The model may need more rows, which the single pass has.
+            outputs, check.has_failed_pass = Outputs(*tree_flatten(())), True
+        check.record_pass(outputs, len(rows))
+        return outputs
+
+    def _check_permutation(
+        self, check: OutputCheck, rows: torch.Tensor, outputs: Outputs, key: str, replaces_rows: bool = False
+    ) -> None:
+        """`outputs` is for `rows` and the seed `key`. The permutation is one cycle, so every row moves.
+
+        No permutation changes a statistic of the batch. `replaces_rows` adds two passes that do.
+        """
+        if not check.has_combinable_shapes:
+            return
+        cycle = torch.randperm(len(rows), generator=torch.Generator().manual_seed(0), device="cpu")
+        order = cycle.roll(1)[cycle.argsort()]
+        permuted = self._run_check_pass(check, rows[order], key)
+        if random_indices := check.list_changed_leaves(outputs, permuted, order):
+            reseeded = self._run_check_pass(check, rows, f"other {key}")
+            random_indices &= check.list_changed_leaves(outputs, reseeded, slice(None))
+        check.compare_permuted_rows(outputs, permuted, order, random_indices)
+        # Noise belongs to a row's index. So the even rows must stay equal if they replace the odd ones.
+        even_indices = torch.arange(len(rows), device="cpu") // 2 * 2
+        for inputs, expected in (
+            ((rows, outputs), (rows[order], permuted)) if random_indices or replaces_rows else ()
+        ):
+            actual = self._run_check_pass(check, inputs[even_indices], key)
+            is_replaced = (inputs[even_indices] != inputs).reshape(len(rows), -1).any(1)
+            check.compare_kept_rows(expected, actual, is_replaced, random_indices)
+
+    def _check_first_rows(self, check: OutputCheck, samples: list[tuple[torch.Tensor, Batch]]) -> None:
+        """Run the first rows of several batches together. All sort keys of one batch may be equal."""
+        if not check.has_combinable_shapes:
+            return
+        rows, batches = torch.stack([row for row, _ in samples]), [batch for _, batch in samples]
+        outputs = self._run_check_pass(check, rows, "first rows")
+        if not check.has_auxiliary_loss and not math.isnan((batch := batches[-1]).loss):
+            labels = torch.cat([batch.labels] * batch.copy_count)
+            check.has_auxiliary_loss = self._compute_batch_loss(batch.outputs, labels) != batch.loss
+        check.compare_first_rows([batch.outputs for batch in batches], outputs)
+        if len(rows) > 2 or batches[0] is not batches[1]:
+            self._check_permutation(check, rows, outputs, "first rows", replaces_rows=True)
+
+    def _compute_batch_loss(self, outputs: Outputs, labels: torch.Tensor) -> float:
+        try:
+            return self._model.compute_loss(outputs, labels)
+        except Exception:  # The loss may be undefined for few rows. An error of all rows recurs when pooling.
+            return math.nan

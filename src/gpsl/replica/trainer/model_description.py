@@ -1,0 +1,56 @@
+"""Describes a Task's model to the coordinator, which chooses the pipeline settings from its sizes."""
+
+import torch
+
+from gpsl.model.client_definition import compute_definition_digest
+from gpsl.model.loading import compute_fingerprint
+from gpsl.model.task_modules import TASK_MODULES
+from gpsl.model.tensors import get_state_tensors
+from gpsl.replica.messages.trainer_messages import Prepared
+from gpsl.replica.trainer.build import describe_task_code
+from gpsl.replica.trainer.evaluation.evaluator import has_validation
+from gpsl.replica.trainer.optimizers.checks import compute_adam_rate
+from gpsl.replica.trainer.stale_update.gradient_covariance import count_factor_elements
+from gpsl.replica.trainer.state.halves import SplitModel
+from gpsl.schedule.memory import TensorSizes
+
+_STATE_COPIES_PER_PARAMETER = 2
+"""Adam's two moments. Used only to estimate the state's size before the first step creates them."""
+_UPDATE_COPIES_PER_CLIENT_PARAMETER = 6
+"""The integrated update's seven tensors and the paired weights, less the optimizer's two."""
+
+
+def describe_model(model: SplitModel, run_id: bytes = b"") -> Prepared:
+    training, halves = model.task.training_settings, (model.client, model.server)
+    model_bytes = sum(tensor.nbytes for half in halves for tensor in get_state_tensors(half.model).values())
+    parameter_bytes = sum(parameter.nbytes for half in halves for parameter in half.parameters)
+    gradient_bytes = 4 * sum(parameter.numel() for parameter in model.client.parameters)
+    factor_bytes = 4 * sum(count_factor_elements(parameter.shape) for parameter in model.client.parameters)
+    integrator_bytes = _UPDATE_COPIES_PER_CLIENT_PARAMETER * gradient_bytes + factor_bytes
+    optimizer = model.client.optimizer if model.client.has_plain_optimizer else None
+    sizes = TensorSizes(
+        sample_bytes=0,
+        client_weight_bytes=len(model.encode_client_weights()),
+        client_gradient_bytes=gradient_bytes,
+        state_bytes=(2 if training.ema_decay else 1) * model_bytes
+        + _STATE_COPIES_PER_PARAMETER * parameter_bytes
+        + integrator_bytes,
+        integrator_state_bytes=integrator_bytes,
+        client_learning_rate=compute_adam_rate(optimizer) if optimizer else 0.0,
+        has_sgd_client_optimizer=isinstance(model.client.optimizer, torch.optim.SGD),
+        server_parameter_count=sum(map(torch.numel, model.server.parameters)),
+        has_plain_client_optimizer=model.client.has_plain_optimizer,
+    )
+    code = TASK_MODULES.get_code(training.task)
+    return Prepared(
+        run_id,
+        compute_fingerprint(training.task, model.client.model),
+        sizes,
+        gradient_sizes=tuple(filter(None, map(torch.numel, model.client.parameters))),
+        has_validation=has_validation(model.task),
+        definition_digest=compute_definition_digest(model.task, model.client.model),
+        task_digest=describe_task_code(training, model.device),
+        task_sources={str(file.path): file.source for file in code.files},
+        task_files=code.file_digests,
+        former_task_digest=code.former_digest,
+    )

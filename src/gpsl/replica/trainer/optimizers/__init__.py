@@ -1,0 +1,1 @@
+"""Checks, saves and restores a Task's optimizers and learning-rate schedulers."""

@@ -1,0 +1,1 @@
+"""The client-side update of windows with stale weights."""

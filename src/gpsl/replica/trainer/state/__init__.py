@@ -1,0 +1,1 @@
+"""The training state: both halves of the model, and the Task's own values."""

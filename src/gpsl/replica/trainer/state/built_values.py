@@ -1,0 +1,150 @@
+"""Keeps a restore from overwriting what the Task builds differently after a continuation or a code change.
+
+A saved value that equals what the constructor and the builders gave it earlier has been changed by no step,
+so it gets the value that they give it now. For the old limits, another instance shows the earlier values.
+The old code is gone, so each state has their hashes.
+"""
+
+import hashlib
+from collections.abc import Iterator
+from typing import Any, NamedTuple
+
+import torch
+from msgspec.structs import replace
+
+from gpsl.model.loading import load_task
+from gpsl.model.state.attributes import try_encode
+from gpsl.model.state.codec import decode_tree, encode_tree
+from gpsl.model.state.namespaces import is_plain_data
+from gpsl.model.task_code import TaskCode
+from gpsl.model.task_modules import TASK_MODULES
+from gpsl.replica.messages.trainer_messages import RunPlan
+from gpsl.replica.trainer.state.halves import SplitModel
+from gpsl.settings import PipelineSettings, RunSettings
+
+_HASH_BYTES = 8
+
+_Key = tuple[object, ...]
+"""A value's kind, and its path."""
+_Values = dict[_Key, bytes]
+
+
+class BuiltValues(NamedTuple):
+    code_digest: str
+    hashes: bytes
+    """They omit the `state_dict`s, which outlast a code change as in a PyTorch checkpoint."""
+
+
+def read_built_values(trees: dict[str, Any]) -> BuiltValues:
+    """They are empty in a state from before release 0.4.0."""
+    return BuiltValues(*trees.get("built_values", ("", b"")))
+
+
+def hash_built_values(model: SplitModel, values: _Values | None = None) -> BuiltValues:
+    """Without `values`, `model` must be as its builders have left it."""
+    items = (_list_values(model) if values is None else values).items()
+    hashes = {_hash_value(key, content) for key, content in items if key[0] in ("attribute", "buffers")}
+    return BuiltValues(_get_code(model).digest, b"".join(sorted(hashes)))
+
+
+def replace_built_values(
+    model: SplitModel, trees: dict[str, Any], settings: RunSettings, plan: RunPlan
+) -> None:
+    """Change `trees` in place, before `model` restores them."""
+    change, saved = plan.rate_change, read_built_values(trees)
+    has_other_code = not _get_code(model).has_digest(saved.code_digest)
+    if not (change or has_other_code):
+        if saved.code_digest:  # It may be the `former_digest`.
+            trees["built_values"] = saved._replace(code_digest=_get_code(model).digest)
+        return
+
+    values, previous_values, repeated_values = (
+        build_values(model, settings, plan.pipeline, plan.total_steps),
+        {},
+        {},
+    )
+    if change:
+        previous_settings = replace(settings, training=change.previous_training or settings.training)
+        previous_values = build_values(model, previous_settings, plan.pipeline, change.previous_total_steps)
+    hashes = set()
+    if has_other_code:
+        hashes = {saved.hashes[i : i + _HASH_BYTES] for i in range(0, len(saved.hashes), _HASH_BYTES)}
+        # An unseeded draw must stay, and so must a value that a builder derives from the weights.
+        repeated_values = build_values(model, settings, plan.pipeline, plan.total_steps, trees)
+    for key, container, name in list(_iterate_saved_values(model, trees)):
+        if key[0] != "attribute" and key not in values:
+            continue
+        if (content := encode_tree(container[name])) == values.get(key):
+            continue
+        is_edited = _hash_value(key, content) in hashes and repeated_values.get(key) == values.get(key)
+        if is_edited or content == previous_values.get(key):
+            if key[0] == "attribute":
+                del container[name]
+            else:
+                container[name] = decode_tree(values[key])
+    trees["built_values"] = hash_built_values(model, values)
+
+
+def build_values(
+    model: SplitModel,
+    settings: RunSettings,
+    pipeline: PipelineSettings,
+    total_steps: int,
+    trees: dict[str, Any] | None = None,
+) -> _Values:
+    """Return the values of a new instance, whose optimizers' builders see the weights of any `trees`."""
+    with model.preserve_shared_state():
+        model.task_state.variables.reset_attributes()
+        instance = SplitModel(load_task(settings), settings.training.seed, model.device)
+        for half in (instance.client, instance.server):
+            weights = trees[half.name]["model"] if trees else {}
+            for name, tensor in (*half.model.named_parameters(), *half.model.named_buffers()):
+                saved = weights.get(name)
+                if torch.is_tensor(saved) and (saved.shape, saved.layout) == (tensor.shape, tensor.layout):
+                    tensor.data.copy_(saved)
+        instance.reset_optimizers(pipeline, total_steps)
+        return _list_values(instance)
+
+
+def _list_values(model: SplitModel) -> _Values:
+    values: _Values = {
+        ("attribute", index, *path): content
+        for index, (_, store) in enumerate(model.stores)
+        for path, content in store.encode_values().items()
+    }
+    for half in (model.client, model.server):
+        keys, buffers = half.model.state_dict().keys(), dict(half.model.named_buffers())
+        tree = {
+            "model": {name: buffer for name, buffer in buffers.items() if name in keys},
+            "buffers": {name: buffer for name, buffer in buffers.items() if name not in keys},
+            "optimizer": {"param_groups": half.optimizer.param_groups if half.optimizer else []},
+        }
+        for key, container, name in _iterate_half_values(half.name, tree):
+            if is_plain_data(container[name]) and (content := try_encode(container[name])):
+                values[key] = content
+    return values
+
+
+def _iterate_saved_values(model: SplitModel, trees: dict[str, Any]) -> Iterator[tuple[_Key, Any, str]]:
+    for index, (tree_name, store) in enumerate(model.stores):
+        for path, (values, _, _) in trees.get(tree_name, {}).get(store.name, {}).items():
+            yield from ((("attribute", index, path, name), values, name) for name in values)
+    for half in (model.client, model.server):
+        yield from _iterate_half_values(half.name, trees[half.name])
+
+
+def _iterate_half_values(half_name: str, tree: dict[str, Any]) -> Iterator[tuple[_Key, Any, str]]:
+    groups = enumerate(tree["optimizer"].get("param_groups", ()))
+    for kind, values in (("model", tree["model"]), ("buffers", tree["buffers"]), *groups):
+        names = values if isinstance(values, dict) else ()
+        yield from (
+            ((kind, half_name, name), values, name) for name in names if name not in ("params", "param_names")
+        )
+
+
+def _hash_value(key: _Key, content: bytes) -> bytes:
+    return hashlib.blake2b(repr(key).encode() + content, digest_size=_HASH_BYTES).digest()
+
+
+def _get_code(model: SplitModel) -> TaskCode:
+    return TASK_MODULES.get_code(model.task.training_settings.task)

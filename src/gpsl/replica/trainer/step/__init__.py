@@ -1,0 +1,1 @@
+"""A window's server-side steps and its client-side update."""

@@ -1,0 +1,217 @@
+"""The server-side steps of a window: forward pass, loss, backward pass, optimizer and scheduler."""
+
+import contextlib
+import functools
+import math
+from collections.abc import Callable, Generator
+from typing import NamedTuple
+
+import numpy as np
+import torch
+
+from gpsl.errors import DivergenceError, TaskError
+from gpsl.ledger.layout import Layout
+from gpsl.model.precision import select_precision
+from gpsl.model.randomness import derive_seed, seed_generators, seed_torch
+from gpsl.model.tensors import decode_rows, get_torch_dtype
+from gpsl.replica.trainer.cpu.captured_step import CapturedPass, PassResult
+from gpsl.replica.trainer.cpu.fused_step import ReplayedStep, step_optimizer
+from gpsl.replica.trainer.stale_update.loss_curvature import (
+    HookDetector,
+    LossCurvature,
+    measure_loss_curvature,
+)
+from gpsl.replica.trainer.state.halves import SplitModel
+from gpsl.replica.trainer.step.row_transfers import CudaRowTransfers, RowSource, RowTransfers
+from gpsl.replica.trainer.step.threaded_transfers import ThreadedRowTransfers, needs_threads
+from gpsl.settings import TrainingSettings
+
+_CHANNELS_LAST_FORMATS = {4: torch.channels_last, 5: torch.channels_last_3d}
+
+
+class WindowBatches(NamedTuple):
+    step_count: int
+    rows: RowSource
+    read_labels: Callable[[int], torch.Tensor]
+    """Called with a step whose activations have just been read."""
+    needs_gradients: bool
+    on_gradients: Callable[[], None] = lambda: None
+    """Called when `rows` has all activation gradients, which is before the last optimizer step."""
+
+
+class StepResults(NamedTuple):
+    losses: list[float]
+    last_curvature: LossCurvature
+    has_activation_gradient: bool
+    """False if activation gradients were requested, and no step's backward pass has produced one."""
+
+
+class ServerTrainer:
+    """Trains the server half of `model`. Build a new one after its optimizer or its state is replaced."""
+
+    def __init__(
+        self, model: SplitModel, training: TrainingSettings, layout: Layout, device: torch.device
+    ) -> None:
+        self._server = server = model.server
+        self._parameters = list(server.model.parameters())
+        """Includes the frozen ones, which a step may unfreeze."""
+        self._compute_loss = model.task.compute_loss
+        self._training = training
+        self._layout = layout
+        self._device = device
+        self._has_threads = needs_threads(layout, training.batch_size, device)
+        self._are_batches_allocated = False
+        self._accepts_dequantized_rows = (
+            layout.activation.is_quantized
+            and layout.compute_dtype == "float32"
+            and not training.channels_last
+        )
+        """Whether dequantized rows, which are a new tensor, are in the server model's input format."""
+        self._replayed_step = ReplayedStep(server.optimizer) if server.optimizer else None
+        self._passes = {
+            needs_input_gradient: CapturedPass(
+                functools.partial(self._run_eager_pass, needs_input_gradient),
+                self._prepare_batch,
+                (server.model, self._compute_loss),
+                self._parameters,
+            )
+            for needs_input_gradient in (False, True)
+        }
+
+    def train_window(
+        self,
+        window: int,
+        completed_steps: int,
+        activations: memoryview,
+        labels: memoryview,
+        send_gradients: Callable[[memoryview], None] | None,
+        gradients: memoryview | None = None,
+    ) -> Generator[None, None, list[float]]:
+        """`run_steps` on rows in the wire format. Without `send_gradients`, no gradients are computed."""
+        batches = self.decode_batches(activations, labels, send_gradients, gradients)
+        return (yield from self.run_steps(window, completed_steps, batches)).losses
+
+    def decode_batches(
+        self,
+        activations: memoryview,
+        labels: memoryview,
+        send_gradients: Callable[[memoryview], None] | None,
+        gradients: memoryview | None = None,
+    ) -> WindowBatches:
+        """Each step's gradients are written into `gradients` after its activations have been read."""
+        layout, batch_size = self._layout, self._training.batch_size
+        label_rows = decode_rows(labels, layout.label).to(self._device)
+        assert len(label_rows) % batch_size == 0, "every step has exactly B samples"
+        assert len(activations) == len(label_rows) * layout.activation.row_bytes
+        if send_gradients and gradients is None:
+            gradients = np.empty(len(label_rows) * layout.activation_gradient.row_bytes, np.uint8).data
+        rows, label_batches = self._build_transfers(activations, gradients), label_rows.split(batch_size)
+        batches = WindowBatches(len(label_batches), rows, label_batches.__getitem__, bool(send_gradients))
+        if send_gradients and gradients:
+            return batches._replace(on_gradients=functools.partial(send_gradients, gradients))
+        return batches
+
+    def run_steps(
+        self, window: int, completed_steps: int, batches: WindowBatches, measures_curvature: bool = False
+    ) -> Generator[None, None, StepResults]:
+        """Run the window's steps and yield between them."""
+        curvatures, has_activation_gradient = [LossCurvature()], not batches.needs_gradients
+        training, device, transfers = self._training, self._device, batches.rows
+        self._are_batches_allocated = transfers.allocates_batches or self._accepts_dequantized_rows
+        # Reading a loss would wait for the device.
+        losses = torch.empty(batches.step_count, dtype=torch.float64, device=device)
+        captured_pass = self._passes[batches.needs_gradients]
+        seed_generators(device, training.seed, "server window", window)
+        first_seed = derive_seed(training.seed, "server step") + completed_steps
+        for step in range(batches.step_count):
+            if step:
+                yield
+            rows = transfers.read_activations(step)
+            seed_torch(device, first_seed + step)
+            with transfers.overlap_pass(step), self._server.watch_rates("compute_loss or the server model"):
+                labels = batches.read_labels(step)
+                if measures_curvature and batches.needs_gradients and step == batches.step_count - 1:
+                    losses[step], input_gradient = self._run_eager_pass(
+                        True, *self._prepare_batch(rows, labels), curvatures.append
+                    )
+                else:
+                    losses[step], input_gradient = captured_pass.run_pass(rows, labels)
+            if input_gradient is not None:
+                has_activation_gradient = True
+                transfers.write_gradients(step, input_gradient)
+            elif batches.needs_gradients:
+                transfers.write_gradients(step, self._allocate_batch().zero_())
+            del rows, input_gradient  # Gradients that nothing else refers to can be written later.
+            if step < batches.step_count - 1:
+                transfers.prefetch_activations(step + 1)
+            else:
+                loss_values = _read_losses(losses, completed_steps)
+                batches.on_gradients()
+            self._update_weights(captured_pass.is_replaying)
+        return StepResults(loss_values, curvatures[-1], has_activation_gradient)
+
+    def _build_transfers(self, activations: memoryview, gradients: memoryview | None) -> RowTransfers:
+        layout, batch_size = self._layout, self._training.batch_size
+        if self._has_threads:
+            return ThreadedRowTransfers(layout, batch_size, activations, gradients, self._allocate_batch)
+        transfers_class = CudaRowTransfers if self._device.type == "cuda" else RowTransfers
+        return transfers_class(layout, batch_size, self._device, activations, gradients)
+
+    def _prepare_batch(self, rows: torch.Tensor, labels: torch.Tensor) -> tuple[torch.Tensor, torch.Tensor]:
+        """Copy the rows even without a conversion: results of BLAS kernels depend on alignment."""
+        return rows if self._are_batches_allocated else self._allocate_batch().copy_(rows), labels
+
+    def _allocate_batch(self) -> torch.Tensor:
+        shape, memory_format = (
+            (self._training.batch_size, *self._layout.activation.shape),
+            torch.contiguous_format,
+        )
+        if self._training.channels_last:  # A convolution's output follows the format of its input.
+            memory_format = _CHANNELS_LAST_FORMATS.get(len(shape), memory_format)
+        dtype = get_torch_dtype(self._layout.compute_dtype)
+        return torch.empty(shape, dtype=dtype, device=self._device, memory_format=memory_format)
+
+    def _run_eager_pass(
+        self,
+        needs_input_gradient: bool,
+        inputs: torch.Tensor,
+        labels: torch.Tensor,
+        on_curvature: Callable[[LossCurvature], None] | None = None,
+    ) -> PassResult:
+        server = self._server
+        for parameter in self._parameters:
+            parameter.grad = None
+        # Autograd forbids an in-place first layer on a leaf and on its views, but not on this alias.
+        alias = torch.ops.aten._unsafe_view(inputs.requires_grad_(needs_input_gradient), inputs.shape)
+        hook_detector = HookDetector() if on_curvature else None
+        with select_precision(self._training, self._device):
+            outputs = server.model(alias)
+            with hook_detector or contextlib.nullcontext():
+                loss = self._compute_loss(outputs, labels)
+        if not isinstance(loss, torch.Tensor) or loss.numel() != 1:
+            raise TaskError("compute_loss must return a tensor with one value, the mean over the batch")
+        if on_curvature and hook_detector and not hook_detector.has_hook:
+            on_curvature(measure_loss_curvature(loss, outputs))
+        if needs_input_gradient or server.parameters or loss.requires_grad:
+            loss.backward()
+        return PassResult(loss.detach(), inputs.grad)
+
+    def _update_weights(self, are_gradients_reused: bool) -> None:
+        server = self._server
+        server.clip_gradients()
+        is_stepped = are_gradients_reused and self._replayed_step and self._replayed_step.try_step()
+        if server.optimizer and not is_stepped:
+            for parameter in self._parameters if are_gradients_reused else ():
+                if parameter.grad is not None:  # The optimizer may keep it in its state.
+                    parameter.grad = parameter.grad.clone()
+            with server.wrap_optimizer_step():
+                step_optimizer(server.optimizer)
+        server.advance_scheduler(1)
+
+
+def _read_losses(losses: torch.Tensor, completed_steps: int) -> list[float]:
+    values: list[float] = losses.cpu().tolist()
+    for step, value in enumerate(values, completed_steps + 1):
+        if not math.isfinite(value):
+            raise DivergenceError(f"the loss is not finite at step {step}")
+    return values

@@ -1,0 +1,242 @@
+"""Checks before a run's first step that split training of its Task equals plain PyTorch, across a restore.
+
+A second instance of the Task trains in a plain loop on a few rows of the first batch. The trainer's model
+restores that instance's state of the middle step, as a new leader would, and must reproduce the later steps.
+Validation then runs on the first batch. The clients check their own passes, in `gpsl.client.checks`.
+"""
+
+import contextlib
+import logging
+from collections.abc import Generator, Iterator
+from dataclasses import dataclass, field
+
+import numpy as np
+import torch
+from msgspec.structs import replace
+
+from gpsl.errors import TaskError
+from gpsl.ledger.layout import Layout
+from gpsl.model.loading import convert_task_errors, describe_exception, load_task
+from gpsl.model.precision import select_precision
+from gpsl.model.randomness import derive_seed, seed_generators, seed_torch
+from gpsl.model.state.codec import Snapshot, decode_state
+from gpsl.model.state.module_state import load_model_state
+from gpsl.model.tensors import decode_rows, encode_tensor, get_row_type, get_state_tensors, get_torch_dtype
+from gpsl.replica.trainer.cpu.fused_step import step_optimizer
+from gpsl.replica.trainer.evaluation.evaluator import Evaluator, has_validation
+from gpsl.replica.trainer.evaluation.metric_check import check_metrics
+from gpsl.replica.trainer.state.created_values import CreatedValueCheck, mark_descriptors
+from gpsl.replica.trainer.state.halves import SplitModel
+from gpsl.replica.trainer.step.client_guard import ClientGradientGuard, ClientParameterError
+from gpsl.replica.trainer.step.server_step import ServerTrainer
+from gpsl.settings import RunSettings
+
+logger = logging.getLogger(__name__)
+
+STEPS_BEFORE_RESTORE = 2
+STEP_COUNT = 4
+ROW_COUNT = 4
+"""Few rows keep the check short for a large model. A Task that fails on them gets the whole batch."""
+_CLIENT_GRADIENT_SCALE = 0.01
+_LABEL_SUM_TOLERANCE = 0.02
+"""It covers the rounding of bfloat16."""
+
+_Results = dict[str, torch.Tensor]
+"""Each step's loss and the final weights, by a description."""
+
+
+@dataclass(frozen=True)
+class TaskCheck:
+    settings: RunSettings
+    layout: Layout
+    total_steps: int
+    device: torch.device
+    activations: memoryview
+    labels: memoryview
+    _created_values: CreatedValueCheck = field(default_factory=CreatedValueCheck)
+
+    def run_check(self, model: SplitModel) -> Generator[None, None, TaskError | None]:
+        """Yield between steps, and raise `TaskError` on a difference. Restore `model` afterwards.
+
+        Return an error if the second instance cannot take a step. It applies unless the run's first step
+        fails too, which has the better message.
+        """
+        initial_state = model.encode_state()
+        batch_size = self.settings.training.batch_size
+        for row_count in sorted({min(ROW_COUNT, batch_size), batch_size}):
+            losses: _Results = {}
+            try:
+                with (
+                    model.task_state.preserve_state_dict(),
+                    model.preserve_shared_state(),
+                    mark_descriptors(),
+                ):
+                    middle_state, expected = yield from self._train_plainly(
+                        model, initial_state, row_count, losses
+                    )
+            except ClientParameterError:
+                raise
+            except (Exception, SystemExit) as error:
+                cause = describe_exception(error)
+                logger.warning("the Task's check on %d rows failed: %s", row_count, cause)
+                if row_count == batch_size and not losses and not isinstance(error, FloatingPointError):
+                    return TaskError(
+                        "a second instance of the Task cannot take a step, so its results after a failover "
+                        f"cannot be checked: {cause}; let several instances exist in one process"
+                    )
+                continue
+            with convert_task_errors("continuing from a saved state"):
+                actual = yield from self._train_from_state(model, middle_state, row_count)
+            if difference := _find_difference(actual, expected):
+                raise TaskError(
+                    f"after a restore, {difference} differs from plain PyTorch, so a failover would change "
+                    "the result; save what the steps change in Task.state_dict, let the two optimizers' "
+                    "hooks share no changing value, and use no unseeded generator or nondeterministic kernel"
+                )
+            self._created_values.check_restored_attributes(model.list_attributes())
+            break
+        if losses and has_validation(model.task):
+            yield
+            self._check_validation(model, initial_state)
+        return None
+
+    def _check_validation(self, model: SplitModel, state: memoryview) -> None:
+        evaluator = Evaluator(self.settings, model, self.device)
+        batch_size = self.settings.training.batch_size
+        with convert_task_errors("validation on the first batch"):
+            activations, labels = self._select_rows(0, batch_size)
+            evaluator.load_state(state, self.layout)
+            evaluator.add_rows(0, activations, labels)
+            try:
+                check_metrics(evaluator, batch_size)
+            except RuntimeError as error:  # The metrics may need class indices instead of soft labels.
+                for indices in _iterate_class_indices(decode_rows(labels, self.layout.label)):
+                    with contextlib.suppress(Exception):
+                        evaluator.load_state(state, self.layout)
+                        evaluator.add_rows(0, activations, encode_tensor(indices), get_row_type(indices))
+                        check_metrics(evaluator, batch_size)
+                        logger.warning("the metrics need class indices: %s", describe_exception(error))
+                        return
+                raise
+
+    def _train_plainly(
+        self, source: SplitModel, initial_state: memoryview, row_count: int, losses: _Results
+    ) -> Generator[None, None, tuple[memoryview, _Results]]:
+        """Add each completed step to `losses`. Return the middle state, and the results after it."""
+        seed, device = self.settings.training.seed, self.device
+        model = SplitModel(load_task(self.settings), seed, device)
+        trees = decode_state(initial_state)
+        for half in (model.client, model.server):
+            load_model_state(half.model, trees[half.name], model.task, device)
+        model.reset_optimizers(source.task.pipeline, self.total_steps)
+        server = model.server
+        snapshot, gradient_guard = Snapshot(), ClientGradientGuard(model.client.model, server.model)
+        self._created_values.record_attributes(model.list_attributes(), 0)
+        for step in range(STEP_COUNT):
+            yield
+            if step == STEPS_BEFORE_RESTORE:
+                model.save_client_state(snapshot)
+            model.seed_private_generators(step)
+            seed_generators(device, seed, "server window", step)
+            seed_torch(device, derive_seed(seed, "server step") + step)
+            activations, labels = self._select_rows(step, row_count)
+            inputs = decode_rows(activations, self.layout.activation)
+            inputs = inputs.to(device, get_torch_dtype(self.layout.compute_dtype)).requires_grad_()
+            server.model.zero_grad()
+            model.client.model.zero_grad()
+            with select_precision(self.settings.training, device):
+                outputs = server.model(inputs.clone())
+                loss = model.task.compute_loss(outputs, decode_rows(labels, self.layout.label).to(device))
+            loss.backward()
+            gradient_guard.check_gradients()
+            if not loss.isfinite():
+                raise FloatingPointError("the loss is not finite")
+            if server.optimizer:
+                server.clip_gradients()
+                with server.wrap_optimizer_step():
+                    step_optimizer(server.optimizer)  # It may choose a kernel that rounds differently.
+            server.advance_scheduler(1)
+            model.schedule_client_update(step, 1)
+            losses[f"the loss of step {step + 1}"] = torch.tensor(loss.item())
+            if step == STEPS_BEFORE_RESTORE - 1:
+                model.save_server_state(snapshot)
+            self._step_client_half(model, step)
+            self._created_values.record_attributes(model.list_attributes(), step + 1)
+        results = dict(list(losses.items())[STEPS_BEFORE_RESTORE:])
+        return memoryview(snapshot.encode_state()), results | _copy_weights(model)
+
+    def _train_from_state(
+        self, model: SplitModel, state: memoryview, row_count: int
+    ) -> Generator[None, None, _Results]:
+        """In a pipeline, the server half runs ahead of the client-side updates."""
+        trees, pipeline = decode_state(state), model.task.pipeline
+        model.prepare_restore(trees, pipeline, self.total_steps, self.layout)
+        model.load_state(trees)
+        training = replace(self.settings.training, batch_size=row_count, channels_last=False)
+        server_trainer, results = ServerTrainer(model, training, self.layout, self.device), {}
+        for step in range(STEPS_BEFORE_RESTORE, STEP_COUNT):
+            yield
+            model.seed_private_generators(step)
+            (loss,) = yield from server_trainer.train_window(
+                step, step, *self._select_rows(step, row_count), lambda gradients: None
+            )
+            results[f"the loss of step {step + 1}"] = torch.tensor(loss)
+            model.schedule_client_update(step, 1)
+            if not model.is_pipelined:
+                self._step_client_half(model, step)
+        for step in range(STEPS_BEFORE_RESTORE, STEP_COUNT) if model.is_pipelined else ():
+            self._step_client_half(model, step)
+        return results | _copy_weights(model)
+
+    def _step_client_half(self, model: SplitModel, step: int) -> None:
+        """A replica has no inputs, so the client-side optimizer gets random gradients."""
+        if not (optimizer := model.client.optimizer):
+            return
+        with model.isolate_client_update(step):
+            for parameter in model.client.parameters:
+                parameter.grad = _CLIENT_GRADIENT_SCALE * torch.randn_like(parameter)
+        with model.isolate_client_update(step), model.client.apply_window_rates(1):
+            model.client.clip_gradients()
+            with model.client.wrap_optimizer_step():
+                optimizer.step()
+
+    def _select_rows(self, step: int, row_count: int) -> tuple[memoryview, memoryview]:
+        """Return the activations and labels of `step`. Steps differ as far as the window has rows."""
+        activations, labels = (
+            np.frombuffer(content, np.uint8)
+            .reshape(-1, row_type.row_bytes)
+            .take(range(step * row_count, (step + 1) * row_count), axis=0, mode="wrap")
+            for content, row_type in (
+                (self.activations, self.layout.activation),
+                (self.labels, self.layout.label),
+            )
+        )
+        return activations.ravel().data, labels.ravel().data
+
+
+def _iterate_class_indices(labels: torch.Tensor) -> Iterator[torch.Tensor]:
+    """Yield the argmax of `labels` in their first and last dimension, if they are distributions in it."""
+    if labels.ndim > 1 and labels.is_floating_point() and labels.min() >= 0:
+        for dimension in sorted({1, labels.ndim - 1}):
+            sums = labels.double().sum(dimension)
+            if labels.shape[dimension] > 1 and (sums - 1).abs().max() <= _LABEL_SUM_TOLERANCE:
+                yield labels.argmax(dimension)
+
+
+def _copy_weights(model: SplitModel) -> _Results:
+    return {
+        f"the {half.name}-side tensor {key!r}": tensor.cpu().to_dense().clone()
+        for half in (model.client, model.server)
+        for key, tensor in get_state_tensors(half.model).items()
+    }
+
+
+def _find_difference(actual: _Results, expected: _Results) -> str | None:
+    for name, value in expected.items():
+        other = actual.get(name)
+        if other is None or other.shape != value.shape:
+            return name
+        # `allclose` allocates several copies, which takes long for a large tensor.
+        if not (torch.equal(other, value) or torch.allclose(other, value, equal_nan=True)):
+            return name
+    return None

@@ -1,0 +1,133 @@
+"""A change that training makes to what the client-side code reads stops the run: no client would see it."""
+
+import types
+
+import pytest
+import torch
+from torch import nn
+
+import gpsl
+from tests.model.split_models import CUT, WIDTH, Plain, SplitTask
+from tests.replica.trainer.test_trainer import SplitRun, TrainerFailedError, fail_over
+from tests.training.reference import assert_weights_close
+from tests.training.tasks import FEATURES
+
+CHANGE_STEP = 10
+"""After the checks, and after the server-side step has been recorded for replay."""
+OPTIONS = {}
+
+
+class Stem(nn.Linear):
+    def __init__(self, config):
+        super().__init__(FEATURES, WIDTH)
+        self.config, self.dropout = config, nn.Dropout(0.0)
+
+    def forward(self, inputs):
+        return self.dropout(super().forward(inputs)) * self.config.scale * OPTIONS.get("scale", 1)
+
+
+class Flagged(Plain):
+    def __init__(self):
+        super().__init__()
+        self.config = types.SimpleNamespace(scale=1, head_scale=1)
+        self.body[0] = Stem(self.config)
+        self.is_frozen, self.is_flipped, self.is_masked, self.offset = False, False, False, 0.0
+        self.register_buffer("gain", torch.ones(()), persistent=False)
+
+    def forward(self, inputs):
+        if self.is_masked:
+            inputs[:, 0].zero_()
+        inputs = (inputs.flip(1) if self.is_flipped else inputs) * (1 + self.gain) + self.offset
+        if self.is_frozen:
+            with torch.no_grad():
+                features = self.body(inputs)
+        else:
+            features = self.body(inputs)
+        return self.head(features) * self.config.head_scale
+
+
+class Preparing(Flagged):
+    """Changes client-side state in ways that every client repeats, or that have no effect."""
+
+    def forward(self, inputs):
+        self.body[0].eval()
+        self.call_count += 1
+        if self.call_count % 5 == 0:
+            print(inputs.mean())
+        if not hasattr(self, "table"):
+            self.table = torch.arange(FEATURES).cos()
+        scratch = torch.empty(len(inputs), FEATURES)
+        scratch[:] = inputs
+        return super().forward(inputs + scratch * 0 + self.table)
+
+
+CHANGES = {
+    "branch": (lambda model: setattr(model, "is_flipped", True), "an operation"),
+    "number": (lambda model: setattr(model, "offset", 0.5), "an operation"),
+    "no_grad": (lambda model: setattr(model, "is_frozen", True), "an operation"),
+    "in_place": (lambda model: setattr(model, "is_masked", True), "an operation"),
+    "buffer": (lambda model: model.gain.fill_(2), "an operation"),
+    "layer_attribute": (lambda model: setattr(model.body[0].dropout, "p", 0.5), "body.0.dropout.p"),
+    "layer_mode": (lambda model: model.body[0].dropout.eval(), "body.0.dropout.training"),
+    "requires_grad": (lambda model: model.body[0].requires_grad_(False), "body.0.bias.requires_grad"),
+    "shared_config": (lambda model: setattr(model.config, "scale", 2), "body.0.config.scale"),
+    "global": (lambda model: OPTIONS.update(scale=2), "OPTIONS.scale"),
+    "server_only": (lambda model: setattr(model.config, "head_scale", 2), None),
+}
+
+
+class ChangingTask(SplitTask):
+    def build_unsplit_model(self):
+        torch.manual_seed(0)
+        return Preparing() if self.config.get("is_preparing") else Flagged()
+
+    def build_client_model(self):
+        self.models = {"client": self.build_unsplit_model()}
+        return gpsl.split_model(self.models["client"], CUT)[0]
+
+    def build_server_model(self):
+        self.models["server"] = self.build_unsplit_model()
+        return gpsl.split_model(self.models["server"], CUT)[1]
+
+    def build_optimizer(self, parameters):
+        def apply_change(optimizer, *_):
+            optimizer.step_count = getattr(optimizer, "step_count", 0) + 1
+            if optimizer.step_count == CHANGE_STEP:
+                CHANGES[self.config["change"]][0](self.models[self.config.get("half", "server")])
+
+        optimizer = super().build_optimizer(parameters)
+        optimizer.register_step_post_hook(apply_change)
+        return optimizer
+
+
+def start_run(**config):
+    OPTIONS.clear()
+    return SplitRun(config, task_name=f"{__name__}:ChangingTask")
+
+
+@pytest.mark.parametrize("change", [name for name, (_, path) in CHANGES.items() if path])
+def test_no_step_commits_after_a_change(change):
+    run = start_run(change=change)
+    with pytest.raises(TrainerFailedError, match=f"training has changed .*{CHANGES[change][1]}"):
+        run.train_windows()
+    assert CHANGE_STEP - 1 <= run.completed_steps <= CHANGE_STEP
+
+
+@pytest.mark.parametrize("change", ["branch", "layer_attribute"])
+def test_failover_does_not_hide_a_change(change):
+    run = start_run(change=change)
+    run.train_window(run.batches[:CHANGE_STEP])
+    fail_over(run)
+    with pytest.raises(TrainerFailedError, match="training has changed"):
+        run.train_window(run.batches[CHANGE_STEP:])
+
+
+def test_change_of_the_trainers_own_client_half_is_refused():
+    with pytest.raises(TrainerFailedError, match=r"client model reads .*body\.0\.dropout\.p"):
+        start_run(change="layer_attribute", half="client").train_windows()
+
+
+def test_changes_without_an_effect_on_the_clients_are_accepted():
+    expected = start_run(change="server_only", is_preparing=True).train_windows([4] * 3)
+    actual = start_run(change="server_only", is_preparing=True).train_windows([4] * 3, fail_over)
+    assert_weights_close(actual, expected, 0)

@@ -1,0 +1,319 @@
+"""Records what clients send and receive, and checks it and the committed log as the simulation runs."""
+
+import hashlib
+import math
+from collections import defaultdict
+
+from gpsl.consensus.log_segments import scan_log
+from gpsl.ledger import commands
+from gpsl.ledger.chain import decode_links
+from gpsl.ledger.commands import Allocation
+from gpsl.protocol import client_messages as wire
+from gpsl.protocol import operator_messages as api
+from gpsl.replica.coordinator.membership.timeouts import get_departure_limit_s
+from gpsl.storage.blobs import BlobError, load_blob
+from tests.simulations.cluster import model
+from tests.simulations.cluster.client_replies import ClientReplies
+from tests.simulations.cluster.run_checker import TIMEOUT_REASONS, RunChecker, digest_values, require
+
+
+class _SyncedFiles:
+    """The part of a simulated disk that is certain to survive a power loss."""
+
+    def __init__(self, file_system):
+        self._directories = file_system._synced_directories
+
+    def list_directory(self, path):
+        return list(self._directories[path])
+
+    def read(self, path, max_bytes=None):
+        directory, _, name = path.rpartition("/")
+        if name not in self._directories[directory]:
+            raise FileNotFoundError(path)
+        return self._directories[directory][name].synced_content[:max_bytes]
+
+    def has_blob(self, digest):
+        try:
+            load_blob(self, digest)
+        except BlobError:
+            return False
+        return True
+
+
+class History:
+    def __init__(self, simulation):
+        self.runs = {}
+        self.requested_run_count = 0
+        self.roster = {}
+        self.added_timeouts_s = {}
+        """The waits for permanently failed clients that a raised timeout or a continuation has added.
+        The key admits two for each client and epoch, so a loop of departures cannot extend a deadline."""
+        self._simulation = simulation
+        self._cluster = simulation.cluster
+        self._coverage = simulation.coverage
+        self.replies = defaultdict(ClientReplies)
+        self._checked_count = 0
+        self._durable_indices = set()
+        self._request_ids = set()
+
+    @property
+    def run(self):
+        """The checker of the latest run, or None."""
+        return next(reversed(self.runs.values()), None)
+
+    def observe_connection(self, client, endpoint):
+        run_id = link_count = joined_run_id = weights = None
+        window_weights = {}
+
+        def check_gateway_message(message):
+            nonlocal run_id, link_count, weights
+            match message:
+                case wire.Announcement():
+                    run_id, link_count, weights = message.run_id, None, None
+                    window_weights.clear()
+                case wire.ChainUpdate():
+                    require(link_count in (None, message.first_index), f"P3: client {client} gets a gap")
+                    for index, link in enumerate(decode_links(message.links), message.first_index):
+                        self._check_link(run_id, index, link)
+                        link_count = index + 1
+                case wire.ForwardRequest():
+                    require(message.weights != weights, f"client {client} gets unchanged weights again")
+                    self._coverage["requests without weights"] += not message.weights
+                    weights = message.weights or weights
+                    key = message.spec.window, message.spec.weights_digest
+                    window_weights[key] = message.weights or window_weights.get(key, weights)
+                    self._check_weights(run_id, message.spec.weights_version, window_weights[key])
+                    self.replies[run_id].record_request(client, message)
+                case wire.GradientRows() | wire.BackwardRequest():
+                    self.replies[run_id].record_request(client, message)
+                case wire.UploadGrant():
+                    self._coverage["granted parts"] += 1
+                case wire.Departed():
+                    self._check_departure_confirmation(run_id, client, message, finish_counts_at_leave)
+                case wire.ValidationRequest():
+                    self._check_weights(run_id, message.weights_version, message.weights)
+
+        def record_client_message(message):
+            nonlocal joined_run_id
+            if isinstance(message, wire.Join):
+                joined_run_id = message.run_id
+            self._coverage["cancelled uploads"] += isinstance(message, wire.CancelUploads)
+            self.replies[joined_run_id].record_reply(client, message)
+
+        def receive_client_message(message):
+            if isinstance(message, wire.BackwardReply):
+                self.replies[receiving_run_ids[-1]].check_received_gradient(client, message.request_key)
+            elif isinstance(message, wire.SumKey):
+                self.replies[receiving_run_ids[-1]].check_unmasked_sum(message.training_pass, message.window)
+            elif isinstance(message, wire.Join):
+                receiving_run_ids.append(message.run_id)
+            elif isinstance(message, wire.Leave) and receiving_run_ids:
+                self.check_new_entries()
+                run = self.runs[receiving_run_ids[-1]]
+                finish_counts_at_leave.setdefault(run.run_id, run.previous_finish_count)
+
+        receiving_run_ids, finish_counts_at_leave = [], {}
+        endpoint.remote.on_receive = receive_client_message
+        endpoint.on_send, endpoint.remote.on_send = record_client_message, check_gateway_message
+
+    def check_new_entries(self):
+        entries = self._cluster.checker.committed_entries
+        while self._checked_count < len(entries):
+            entry = entries[self._checked_count]
+            self._checked_count += 1
+            if entry.payload:
+                self._check_record(commands.decode_record(entry.payload), entry)
+
+    def check_confirmation(self, request, previous_index):
+        """Check a confirmed operator's `request` that was first sent after entry `previous_index`."""
+        self.check_new_entries()
+        entries = self._cluster.checker.committed_entries[previous_index:]
+        new_commands = [commands.decode_record(entry.payload).command for entry in entries if entry.payload]
+        match request:
+            case api.StartRun():
+                is_committed = request.run_id in self.runs
+            case api.PauseRun():
+                is_committed = any(
+                    isinstance(c, commands.PauseRun) and c.step is not None for c in new_commands
+                )
+            case api.ResumeRun():
+                is_committed = commands.PauseRun(None, request_id=request.request_id) in new_commands
+            case api.RegisterClients():
+                command = commands.RegisterClients(request.certificates, request_id=request.request_id)
+                is_committed = command in new_commands
+            case api.RevokeClient():
+                command = commands.RevokeClient(int(request.name), request_id=request.request_id)
+                is_committed = command in new_commands
+            case api.DropClients():
+                clients = set(map(int, request.names))
+                is_committed = any(clients <= run.ever_departed_clients for run in self.runs.values())
+            case api.AcceptLoss():
+                loss = request.loss
+                is_committed = any(
+                    set(map(int, loss.absent_clients)) <= run.ever_departed_clients
+                    for run in self.runs.values()
+                ) and (
+                    any(isinstance(c, commands.AcceptLoss) for c in new_commands)
+                    or not (loss.shortfalls or loss.unreadable_clients)
+                )
+            case api.AcceptInputs():
+                is_committed = commands.AcceptInputs(list(map(int, request.names))) in new_commands
+            case api.AcceptBuild():
+                is_committed = any(getattr(c, "build", None) == request.build for c in new_commands)
+            case api.ContinueRun():
+                is_committed = self.run.continuation_count > int(request.request_id.split(b":")[-1])
+            case api.ChangeSettings():
+                command = commands.ChangeSettings(request.values, request_id=request.request_id)
+                is_committed = command in new_commands or all(
+                    getattr(self.run.cluster_settings, key) == value for key, value in request.values.items()
+                )
+            case api.StopRun():
+                is_committed = any(run.is_finished for run in self.runs.values())
+        require(is_committed, f"{request} is confirmed before its commit")
+        if isinstance(request, api.IdentifiedRequest):
+            require(request.request_id in self._request_ids, f"a repetition of {request} could act again")
+
+    def _check_record(self, record, entry):
+        command = record.command
+        self._coverage[f"entries: {type(command).__name__}"] += 1
+        if request_id := getattr(command, "request_id", b""):
+            require(request_id not in self._request_ids, f"the request of {command} takes effect twice")
+            self._request_ids.add(request_id)
+        if self._cluster.is_tracing:
+            self._cluster.write_trace(f"entry {entry.index}, term {entry.term}:", _describe_command(command))
+        match command:
+            case commands.RecordRequest() | commands.RecordExpiry():
+                pass
+            case commands.RegisterClients():
+                for name, _ in command.certificates:
+                    self.roster[int(name)] = True
+                    if self.run:
+                        self.run.barred_clients.discard(int(name))
+            case commands.RevokeCertificates():
+                serial = self._simulation.clients[command.client].certificate[1]
+                require(max(command.serials) < serial, f"{command} revokes serial {serial} or a later one")
+            case commands.RevokeClient():
+                self.roster[command.client] = False
+            case commands.StartRun():
+                replies, scenario = self.replies[command.run_id], self._simulation.scenario
+                run = RunChecker(command, replies, self.roster, scenario, self._coverage)
+                if command.predecessor:
+                    run.check_predecessor(self.run)
+                    run.continuation_count = self.run.continuation_count
+                if self.run:
+                    self.run.check_end()
+                    run.earlier_holdings = self.run.get_known_counts()
+                    self._coverage["second runs"] += 1
+                self.runs[command.run_id] = run
+                self.requested_run_count += command.predecessor is None
+            case _:
+                self.run.check_command(command, entry)
+        for departure in command.departures if isinstance(command, commands.DepartClients) else ():
+            if departure.reason in TIMEOUT_REASONS:
+                self._check_timeout(departure, record.time)
+        if isinstance(command, commands.DepartClients):
+            self._record_added_timeout(command.departures[0])  # The timeouts of one entry ran concurrently.
+        if isinstance(command, commands.DiscardSealedWindows):
+            require(
+                record.operator or not all(self.roster.values()),
+                f"P2: neither an operator nor a revocation has ordered {command}",
+            )
+        for index in command.clients if isinstance(command, commands.DeferClients) else ():
+            self._check_deferral(index, record.time)
+
+    def _check_deferral(self, index, time):
+        """The time to replace a silent connection grows with the timeout, which an operator may raise."""
+        timeout_s = self.run.cluster_settings.departure_timeout_s
+        if self._simulation.clients[index].silenced_at <= time - timeout_s:
+            self._check_timeout(commands.Departure(index, "no_contact", 0, 0, True, "deferred"), time)
+
+    def _record_added_timeout(self, departure):
+        run, client = self.run, self._simulation.clients[departure.client]
+        if departure.reason in TIMEOUT_REASONS and client.has_failed_permanently:
+            added_s = get_departure_limit_s(run.cluster_settings.departure_timeout_s)
+            if not run.continuation_count:
+                added_s -= get_departure_limit_s(self._simulation.scenario.departure_timeout)
+            key = run.run_id, run.epoch and run.epoch.index, client.index, departure.may_return
+            self.added_timeouts_s[key] = added_s
+
+    def _check_timeout(self, departure, time):
+        client = self._simulation.clients[departure.client]
+        require(
+            client.disturbed_until > time - self._simulation.scenario.departure_timeout,
+            f"{departure} at time {time:.3f}, but its last fault ended at {client.disturbed_until:.3f}",
+        )
+
+    def _check_departure_confirmation(self, run_id, client, message, finish_counts_at_leave):
+        """A finished run records no departure, and may continue while the confirmation is in transit."""
+        self.check_new_entries()
+        run = self.runs[run_id]
+        was_finished = run.previous_finish_count > finish_counts_at_leave.get(run_id, math.inf)
+        require(
+            run.is_finished or was_finished or client in run.ever_departed_clients,
+            f"P4: client {client} is told {message}, but the ledger has no departure",
+        )
+
+    def _get_committed_run(self, run_id, version):
+        """Return the run's checker, if `version` has committed and is durable on a majority."""
+        self.check_new_entries()
+        run = self.runs[run_id]
+        require(version < len(run.link_entries), f"P3: version {version} is released before its commit")
+        entry = run.link_entries[version]
+        if entry.index not in self._durable_indices:
+            self._durable_indices.add(entry.index)
+            self._check_durability(entry)
+        return run
+
+    def _check_link(self, run_id, index, link):
+        run = self._get_committed_run(run_id, index)
+        expected = (
+            run.link_steps[index],
+            digest_values(run.reference.states[index][0]),
+            hashlib.sha256(run.link_entries[index].payload).digest(),
+        )
+        require(
+            (link.completed_steps, link.weights_digest, link.entry_digest) == expected,
+            f"P3: link {index} differs from the committed entry",
+        )
+
+    def _check_weights(self, run_id, version, weights):
+        run = self._get_committed_run(run_id, version)
+        require(
+            model.decode_values(weights) == run.reference.states[version][:1],
+            f"P3: the weights sent as version {version} are not the committed ones",
+        )
+
+    def _check_durability(self, entry):
+        """A replica whose disk a fault has damaged may have held the entry, so it counts."""
+        later_entries = self._cluster.checker.committed_entries[entry.index :]
+        blobs = set(entry.added_blobs).difference(*(later.released_blobs for later in later_entries))
+        replicas = next(
+            r for index, r in reversed(self._cluster.checker.replica_sets) if index <= entry.index
+        )
+        # Once the joint set has committed, the leader's log may end with the new voters alone.
+        voter_ids = replicas.target_ids if replicas.phase == "joint" else replicas.voter_ids
+        holder_ids = []
+        for node in self._cluster.nodes:
+            files = _SyncedFiles(node.file_system)
+            stored_entry, _ = next(scan_log(files, entry.index, None), (None, None))
+            if (stored_entry == entry and all(map(files.has_blob, blobs))) or node.is_damaged():
+                holder_ids.append(node.replica_id)
+            if 2 * len({*holder_ids} & {*voter_ids}) > len(voter_ids):
+                return
+        require(False, f"P1, P3: entry {entry.index} is released, but durable on replicas {holder_ids}")
+
+
+def _describe_command(command):
+    def format_value(value):
+        if isinstance(value, bytes):
+            return value[:8].hex()
+        if isinstance(value, list) and any(isinstance(item, Allocation) for item in value):
+            return [
+                allocation and (allocation.sample_count, allocation.head_count, allocation.excluded)
+                for allocation in value
+            ]
+        return value
+
+    fields = [name for name in command.__struct_fields__ if not name.endswith("digest")]
+    values = ", ".join(f"{name}={format_value(getattr(command, name))}" for name in fields)
+    return f"{type(command).__name__}({values})"

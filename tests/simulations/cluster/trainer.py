@@ -1,0 +1,166 @@
+"""The trainer's side of `gpsl.replica.messages.trainer_messages`, for the hash model."""
+
+from collections import deque
+
+import numpy as np
+from msgspec.structs import replace
+
+from gpsl.errors import GpslError
+from gpsl.ledger.commands import ClientMetrics, RecordEvaluation
+from gpsl.protocol.fixed_point import GradientRangeError, add_partial_sums, decode_mean_gradient
+from gpsl.protocol.masking import remove_sum_mask
+from gpsl.replica.messages import trainer_messages as messages
+from gpsl.replica.messages.window_buffer import WindowBuffer
+from gpsl.schedule.memory import TensorSizes
+from gpsl.settings import WindowSchedule
+from gpsl.storage.blobs import BlobError
+from gpsl.transport.shared_buffer import build_blob
+from tests.simulations.cluster import model
+from tests.simulations.consensus.checker import SafetyViolation
+
+INJECTED_ERROR = "injected trainer failure"
+
+
+def build_blobs(state):
+    return build_blob([state[:4]]), build_blob([state])
+
+
+class HashTrainer:
+    def __init__(self, send, has_validation, arena, read_blob):
+        self._arena = arena
+        self._read_blob = read_blob
+        self.fails_next_window = False
+        self._send = send
+        self._has_validation = has_validation
+        self._attempt = None
+        self._trained_windows = deque()
+
+    def handle_request(self, request):
+        try:
+            self._run_request(request)
+        except BlobError as error:
+            is_evaluation = isinstance(request, messages.BeginEvaluation)
+            self._attempt = self._attempt if is_evaluation else None
+            request_id = request.evaluation_id if is_evaluation else request.attempt
+            self._send(messages.StateUnreadable(request_id, str(error)))
+
+    def _run_request(self, request):
+        match request:
+            case messages.Prepare():
+                self._attempt, self._training = None, request.settings.training
+                self._send(
+                    messages.Prepared(
+                        request.run_id,
+                        model.FINGERPRINT,
+                        TensorSizes(0, 4, 4, 8),
+                        self._has_validation,
+                        gradient_sizes=(1,),
+                    )
+                )
+            case messages.Initialize():
+                self._attempt = None
+                state = model.encode_values(*model.build_initial_state(self._training.seed))
+                if request.initial_weights_digest:
+                    state = self._read_blob(request.initial_weights_digest)
+                schedule = model.choose_schedule(self._training.seed, *model.decode_values(state))
+                if request.pipeline.trial:
+                    schedule = replace(schedule or self._get_configured_schedule(), awaits_verdict=True)
+                self._send(messages.Initialized(request.attempt, *build_blobs(state), schedule))
+            case messages.Restore():
+                self._attempt, self._has_trial = request.attempt, request.plan.pipeline.trial
+                self._client_weight, self._server_weight = model.decode_values(
+                    self._read_blob(request.state_digest)
+                )
+                self._trained_windows.clear()
+            case messages.EndAttempt():
+                self._attempt = None if request.attempt == self._attempt else self._attempt
+                self._send(messages.AttemptEnded(request.attempt))
+            case messages.TrainWindow() | messages.ApplyGradient() if (
+                self.fails_next_window and self._attempt
+            ):
+                self._send(messages.TrainerFailed(self._attempt, INJECTED_ERROR))
+                self.fails_next_window, self._attempt = False, None
+            case messages.TrainWindow() if request.attempt == self._attempt:
+                self._train_window(request)
+            case messages.ApplyGradient() if request.attempt == self._attempt:
+                try:
+                    self._finish_window(request)
+                except GradientRangeError as error:
+                    self._send(messages.GradientOutOfRange(request.attempt, error.exponents))
+                    self._attempt = None
+                except GpslError as error:
+                    raise SafetyViolation(f"window {request.window}: {error}") from error
+            case messages.BeginEvaluation():
+                state = memoryview(self._read_blob(request.state_digest))
+                self._evaluated_weight, self._rows = model.decode_values(state)[1], {}
+                self._send(messages.EvaluationBegun(request.evaluation_id, state[:4]))
+            case messages.EvaluateRows():
+                activations, labels = self._rows.setdefault(request.client, ([], []))
+                activations += model.decode_values(request.activations)
+                labels += model.decode_values(request.labels)
+                self._send(messages.RowsEvaluated(request.evaluation_id, request.client))
+            case messages.FinishEvaluation():
+                self._finish_evaluation(request)
+
+    def _get_configured_schedule(self):
+        return WindowSchedule(self._training.window_steps, self._training.pipeline_depth)
+
+    def _train_window(self, request):
+        buffer = WindowBuffer(self._arena, request.span)
+        input_checksum = buffer.compute_input_checksum()
+        activations, labels = (
+            model.decode_values(rows.tobytes()) for rows in (buffer.activations, buffer.labels)
+        )
+        batch_size, gradients = self._training.batch_size, []
+        starts = range(0, len(labels), batch_size)
+        for step, start in enumerate(starts, request.completed_steps):
+            rows = slice(start, start + batch_size)
+            self._server_weight, step_gradients = model.step_server(
+                self._server_weight, step, activations[rows], labels[rows]
+            )
+            gradients += step_gradients
+        self._trained_windows.append((request, self._server_weight, len(starts)))
+        if request.trains_client:
+            buffer.activation_gradients.view("<f4")[:, 0] = gradients
+        checksums = input_checksum, buffer.compute_gradient_checksum(batch_size)
+        self._send(messages.WindowTrained(request.attempt, request.window, *checksums))
+
+    def _finish_window(self, request):
+        trained, server_weight, step_count = self._trained_windows.popleft()
+        if (window := trained.window) != request.window:
+            raise SafetyViolation(f"window {request.window} is updated before window {window}")
+        if trained.trains_client:
+            sums = WindowBuffer(self._arena, trained.span).gradient_sums[request.sum_indices]
+            words = add_partial_sums(sums, request.gradient_format)
+            remove_sum_mask(np.frombuffer(words, request.gradient_format.word_dtype), request.sum_key)
+            (gradient,) = decode_mean_gradient(words, request.gradient_format).tolist()
+            self._client_weight = model.step_client(
+                self._client_weight, gradient, step_count, trained.weights_version
+            )
+        state = model.encode_values(self._client_weight, server_weight)
+        schedule = model.choose_schedule(self._training.seed, self._client_weight, server_weight)
+        if self._has_trial and window <= model.get_verdict_window(self._training):
+            match model.choose_verdict(self._training, window, trained.completed_steps + step_count):
+                case None:
+                    schedule = schedule and replace(schedule, awaits_verdict=True)
+                case "passed":
+                    schedule = schedule or self._get_configured_schedule()
+                case "failed":
+                    schedule = WindowSchedule(1, 1, reason="injected failure of the trial", abandons_run=True)
+                case "diverged":
+                    self._send(messages.TrainerFailed(self._attempt, "injected divergence", fails_trial=True))
+                    self._attempt = None
+                    return
+        self._send(messages.StatePrefix(request.attempt, window, state, 4))
+        self._send(messages.WindowFinished(request.attempt, window, 0.0, *build_blobs(state), schedule))
+
+    def _finish_evaluation(self, request):
+        clients = [
+            ClientMetrics(client, len(rows[0]), {"hash": model.compute_metric(self._evaluated_weight, *rows)})
+            for client, rows in sorted(self._rows.items())
+            if client not in request.missing_clients
+        ]
+        sample_count = sum(client.sample_count for client in clients)
+        metrics = {"hash": sum(c.sample_count * c.metrics["hash"] for c in clients) / (sample_count or 1)}
+        result = RecordEvaluation(request.step, sample_count, metrics, clients, request.missing_clients)
+        self._send(messages.EvaluationFinished(request.evaluation_id, result))

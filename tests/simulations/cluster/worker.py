@@ -1,0 +1,151 @@
+"""`gpsl.client.connection.protocol.Worker` for the hash model, with the real sample order."""
+
+import hashlib
+import math
+import struct
+
+from gpsl.client.datasets.sample_list import SampleListChangedError
+from gpsl.errors import TaskError
+from gpsl.protocol import client_messages as wire
+from gpsl.sampling import build_sample_order
+from gpsl.sampling.permutation import find_head_ranks
+from tests.simulations.cluster import model
+
+
+def decode_indices(data):
+    return struct.unpack(f"<{len(data) // 4}I", data)
+
+
+class HashWorker:
+    fingerprint = model.FINGERPRINT
+
+    def __init__(self, client, announcement):
+        self.chain = client.chains[announcement.run_id]
+        self._client = client
+        self._index = announcement.client_index
+        self._seed = announcement.settings.training.get_order_seed()
+        self._orders = {}
+        self._unreadable_heads = {}
+
+    def take_inventory(self, request):
+        sample_count = self._client.sample_count
+        self._client.check_writable()
+        self._client.saved_sample_counts.add(sample_count)
+        unreadable, tail = self._unreadable_heads.get(request.epoch, set()), []
+        get_order = self._get_order
+        if request.previous_allocation and request.previous_allocation.epoch == request.epoch:
+            unreadable, previous = set(), request.previous_allocation
+            if not previous.head_count or sample_count >= previous.sample_count:
+                get_order = self._build_order  # `ClientWorker` needs no saved list then.
+        if request.tail_positions:
+            order = get_order(request.previous_allocation)
+            tail = [order[position] for position in request.tail_positions if order[position] < sample_count]
+        unreadable = {index for index in unreadable if index < sample_count}
+        excluded = tuple(sorted(unreadable.union(tail)))
+        ranks = find_head_ranks(sample_count, self._seed, request.epoch, self._index, tail, unreadable)
+        digest = hashlib.sha256(b"%d" % sample_count).digest()
+        layout = model.LAYOUT if sample_count else None
+        if layout and request.epoch and self._client.defect == "wrong layout":
+            layout = model.WRONG_LAYOUT
+        return wire.Inventory(request.request_id, sample_count, digest, excluded, layout, ranks, b"", 1.0)
+
+    def check_allocation(self, allocation):
+        self._get_order(allocation)
+
+    def record_withdrawal(self, withdrawal):
+        self._client.check_writable()
+
+    def run_forward(self, job):
+        yield
+        if job.request.first_row == job.request.row_count:
+            return wire.ForwardReply(job.request_key, model.encode_values(), model.encode_values())
+        if self._client.has_outage:
+            return wire.UnreadableSamples(job.request_key, [0], "FileNotFoundError", burst_size=1)
+        spec, magnitude = job.request.spec, self._client.input_magnitude
+        limit = (job.request.allocation or job.request.head_allocation).max_input_magnitude
+        if limit and magnitude > limit:
+            return wire.InputOutlier(spec.attempt, spec.window, magnitude, limit)
+        request = job.request
+        labels = self._load_labels(request, request.first_row)
+        if None in labels:
+            return self._report_unreadable(job, labels)
+        while self._client.defect == "hang":
+            yield
+        if self._client.defect == "exception":
+            raise TaskError("the forward pass failed")
+        (weight,) = model.decode_values(job.request.weights)
+        head_count = request.head_allocation.head_count if request.head_allocation else 0
+        own_count = len(labels) - request.substitute_count - head_count
+        chunks, labels = (
+            (labels[request.first_row : own_count], labels[own_count:]),
+            labels[request.first_row :],
+        )
+        activations = [
+            model.compute_activation(weight, spec.window, label, chunk) for chunk in chunks for label in chunk
+        ]
+        if self._client.defect == "wrong shape":
+            activations.append(0)
+        return wire.ForwardReply(
+            job.request_key, model.encode_values(*activations), model.encode_values(*labels)
+        )
+
+    def run_backward(self, job, gradient_parts):
+        yield
+        labels = self._load_labels(job.request)
+        if None in labels:
+            self._client.simulation.coverage["backward passes with unreadable samples"] += 1
+            return self._report_unreadable(job, labels)
+        (weight,) = model.decode_values(job.request.weights)
+        gradient = model.compute_gradient(weight, labels, model.decode_values(b"".join(gradient_parts)))
+        if self._client.defect == "NaN gradient":
+            gradient = math.nan
+        return wire.BackwardReply(job.request_key, model.encode_values(gradient))
+
+    def check_validation_dataset(self):
+        """The simulated validation set always loads. A defect fails only its pass."""
+
+    def run_validation(self, request):
+        yield
+        if self._client.defect == "exception":
+            raise TaskError("the validation pass failed")
+        all_labels = model.get_validation_labels(self._index)
+        labels = all_labels[request.first_row :][: request.max_rows]
+        (weight,) = model.decode_values(request.weights)
+        activations = [model.compute_activation(weight, 0, label) for label in labels]
+        tensors = model.encode_values(*activations), model.encode_values(*labels)
+        return wire.ValidationReply(request.evaluation_id, request.first_row, len(all_labels), *tensors)
+
+    def _get_order(self, allocation):
+        if allocation not in self._orders:
+            if allocation.sample_count not in {self._client.sample_count, *self._client.saved_sample_counts}:
+                raise SampleListChangedError(f"no sample list has {allocation.sample_count} samples")
+            self._orders[allocation] = self._build_order(allocation)
+        return self._orders[allocation]
+
+    def _build_order(self, allocation):
+        return build_sample_order(
+            allocation.sample_count,
+            self._seed,
+            allocation.epoch,
+            self._index,
+            allocation.head_count,
+            allocation.excluded,
+            allocation.head_indices,
+        ).tolist()
+
+    def _load_labels(self, request, first_row=0):
+        """Return each row's label, or None if its sample is unreadable."""
+        positions, labels = decode_indices(request.positions), []
+        head_start = len(positions) - (request.head_allocation.head_count if request.head_allocation else 0)
+        for row, position in enumerate(positions):
+            allocation = request.allocation if row < head_start else request.head_allocation
+            index = self._get_order(allocation)[position]
+            is_readable = row < first_row or index not in self._client.unreadable_indices
+            if not is_readable and row >= head_start:
+                self._unreadable_heads.setdefault(allocation.epoch, set()).add(index)
+            labels.append(model.get_label(self._index, index) if is_readable else None)
+        return labels
+
+    def _report_unreadable(self, job, labels):
+        rows = [row for row, label in enumerate(labels) if label is None]
+        return wire.UnreadableSamples(job.request_key, rows, "OSError")
