@@ -565,7 +565,7 @@ def test_large_column_does_not_hide_a_sorted_one(monkeypatch, batch_rows, column
 
 def test_grouped_loss_gets_the_sort_indices_of_its_group(monkeypatch):
     for module in ("pooled_metrics", "grouped_loss"):
-        monkeypatch.setattr(f"gpsl.replica.trainer.{module}.MAX_GROUP_ROWS", 2)
+        monkeypatch.setattr(f"gpsl.replica.trainer.evaluation.{module}.MAX_GROUP_ROWS", 2)
     monkeypatch.setattr(
         "gpsl.replica.trainer.evaluation.pooled_metrics.has_superlinear_memory", lambda *_: True
     )
