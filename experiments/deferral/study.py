@@ -15,6 +15,7 @@ from experiments.deferred_slots.study import REFERENCE_WORKLOAD, measure_bias, t
 from gpsl.ledger import commands
 from gpsl.ledger.layout import Layout, RowType
 from gpsl.ledger.run_state import RunState, digest_samples
+from gpsl.ledger.transitions import apply_run_command
 from gpsl.model.loading import load_task
 from gpsl.replica.coordinator.membership.departures import build_departure
 from gpsl.replica.coordinator.membership.drop_guard import check_departures
@@ -95,7 +96,7 @@ class EpochModel:
         for client in [*run.deferrals, *run.departures]:
             if not self._get_outage_age(client):
                 if drop := plan_missed_drop(run, client):
-                    run.apply_command(drop, b"")
+                    apply_run_command(run, drop, b"")
                 if command := plan_keeping_return(run, client, self._append_block):
                     self._apply_command(command)
                 elif command := plan_reselecting_return(run, client, self._append_block):
@@ -135,7 +136,7 @@ class EpochModel:
         self._apply_command(commands.DrawBlock(0, sequence.block_count, slots.tobytes()))
 
     def _apply_command(self, command: commands.Command) -> None:
-        self._run.apply_command(command, b"")
+        apply_run_command(self._run, command, b"")
 
 
 def main() -> None:

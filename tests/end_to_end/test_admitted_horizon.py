@@ -6,6 +6,7 @@ import pytest
 
 from gpsl.ledger import commands
 from gpsl.ledger.run_state import RunState
+from gpsl.ledger.transitions import apply_run_command
 from gpsl.protocol import operator_messages as api
 from gpsl.replica.coordinator.operator.continuation import compute_return_horizon
 from gpsl.settings import RunSettings, TrainingSettings
@@ -103,7 +104,7 @@ def test_return_adds_no_steps_for_another_departed_client():
     settings = RunSettings(TrainingSettings(batch_size=10, epochs=4))
     run = RunState(b"run", settings, 1, None, None, b"run", total_steps=80, holdings={2: 800})
     allocations = [commands.Allocation(0, 100, b"")] * 2
-    run.apply_command(commands.OpenEpoch(0, [*allocations, None], b""), b"")
+    apply_run_command(run, commands.OpenEpoch(0, [*allocations, None], b""), b"")
     run.departures = {
         client: commands.Departure(client, reason, 0, 0, True)
         for client, reason in ((1, "announced"), (2, "wrong_layout"))
@@ -117,7 +118,7 @@ def test_return_adds_no_steps_for_another_departed_client():
 def test_new_limits_replace_the_horizon_of_a_pending_opening(epochs, total_steps, expected):
     run = RunState(b"run", RunSettings(TrainingSettings(epochs=2)), 1, None, None, b"run", total_steps=41)
     run.opening = commands.OpenEpoch(1, [], b"\0\0", extended_total_steps=51)
-    run.apply_command(commands.ContinueRun(b"id", epochs, None, total_steps, 1.0, False), b"")
+    apply_run_command(run, commands.ContinueRun(b"id", epochs, None, total_steps, 1.0, False), b"")
     assert run.opening.extended_total_steps == expected
 
 

@@ -13,6 +13,7 @@ import numpy as np
 from gpsl.ledger import commands
 from gpsl.ledger.epoch_loss import EpochLoss
 from gpsl.ledger.run_state import Checkpoint, Effects, RunState
+from gpsl.ledger.transitions import apply_run_command
 from gpsl.settings import RunSettings
 
 MAX_REQUEST_IDS = 4096
@@ -78,7 +79,7 @@ class ClusterState(msgspec.Struct):
                 return self._start_run(command)
             case _:
                 assert self.run
-                return self.run.apply_command(command, payload)
+                return apply_run_command(self.run, command, payload)
         return Effects()
 
     def get_client_indices(self) -> dict[str, int]:
@@ -141,7 +142,7 @@ class ClusterState(msgspec.Struct):
         run.predecessor, run.holdings = predecessor.run, dict(predecessor.holdings)
         run.learning_rate_factor = predecessor.learning_rate_factor
         for inherited_command in predecessor.membership:
-            run.apply_command(inherited_command, b"")
+            apply_run_command(run, inherited_command, b"")
         return Effects()
 
     def _revoke_serials(self, client: int, serials: list[int], payload: bytes) -> None:

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from gpsl.ledger import commands
 from gpsl.ledger.early_stopping import EarlyStopping
 from gpsl.ledger.layout import RowType
+from gpsl.ledger.transitions import apply_run_command
 from gpsl.protocol import client_messages as wire
 from gpsl.replica.coordinator.evaluation import DISCONNECTED_TIMEOUT_S, Evaluation, select_checkpoint
 from gpsl.replica.messages import trainer_messages as trainer
@@ -46,7 +47,7 @@ def test_disconnected_client_that_departs_during_an_evaluation_gets_a_shorter_ti
     send_reply(evaluation, 0)
     leader.now = DISCONNECTED_TIMEOUT_S + 1
     assert finish_evaluation(leader, evaluation) is None
-    leader.run.apply_command(DEPARTURE, b"")
+    apply_run_command(leader.run, DEPARTURE, b"")
     assert finish_evaluation(leader, evaluation).missing_clients == [1]
 
 
@@ -81,10 +82,10 @@ def test_required_evaluation_waits_until_the_client_departs():
     leader, evaluation = begin_required_evaluation()
     leader.now = 10 * leader.run.settings.cluster.departure_timeout_s
     assert finish_evaluation(leader, evaluation) is None and evaluation.get_awaited_clients() == {1}
-    leader.run.apply_command(DEPARTURE, b"")
+    apply_run_command(leader.run, DEPARTURE, b"")
     result = finish_evaluation(leader, evaluation)
     assert result.missing_clients == [1] and not result.is_partial and not evaluation.is_outdated(result)
-    leader.run.apply_command(result, b"")
+    apply_run_command(leader.run, result, b"")
     assert leader.run.early_stopping.best_evaluation.missing_clients == [1]
 
 
@@ -119,10 +120,10 @@ def test_requests_with_large_weights_wait_for_earlier_ones(hung_clients):
 def test_pause_suspends_the_timeout_of_a_burst():
     leader, evaluation = begin_required_evaluation()
     assert send_reply(evaluation, 1, unreadable_count=100).is_outage
-    leader.run.apply_command(commands.PauseRun(0), b"")
+    apply_run_command(leader.run, commands.PauseRun(0), b"")
     leader.now = 2 * leader.run.settings.cluster.departure_timeout_s
     assert finish_evaluation(leader, evaluation) is None
-    leader.run.apply_command(commands.PauseRun(None), b"")
+    apply_run_command(leader.run, commands.PauseRun(None), b"")
     assert send_reply(evaluation, 1, unreadable_count=100).is_outage
 
 
@@ -140,7 +141,7 @@ def test_result_is_outdated_after_a_membership_change():
     leader, evaluation = begin_required_evaluation()
     send_reply(evaluation, 1)
     result = finish_evaluation(leader, evaluation)
-    leader.run.apply_command(DEPARTURE, b"")
+    apply_run_command(leader.run, DEPARTURE, b"")
     assert evaluation.is_outdated(result)
 
 
@@ -181,9 +182,9 @@ def test_partial_final_evaluation_is_not_the_best_and_is_repeated_after_a_contin
     run, leader.now = leader.run, DISCONNECTED_TIMEOUT_S + 1
     run.settings = replace(run.settings, training=replace(run.settings.training, max_steps=0))
     result = finish_evaluation(leader, evaluation)
-    run.apply_command(result, b"")
+    apply_run_command(run, result, b"")
     assert result.is_partial and run.early_stopping.best_step is None and not run.awaits_evaluation
-    run.apply_command(commands.ContinueRun(b"id", 1, None, STEP_COUNT, 1.0, False), b"")
+    apply_run_command(run, commands.ContinueRun(b"id", 1, None, STEP_COUNT, 1.0, False), b"")
     assert run.awaits_evaluation
 
 

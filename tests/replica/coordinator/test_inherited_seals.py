@@ -16,6 +16,7 @@ from gpsl.ledger.commands import (
     SealWindow,
     SkipBackward,
 )
+from gpsl.ledger.transitions import apply_run_command
 from gpsl.protocol import client_messages as wire
 from gpsl.protocol import operator_messages as api
 from gpsl.replica.coordinator.membership.departures import Membership
@@ -31,7 +32,7 @@ from tests.replica.coordinator.test_pipeline import Leader
 
 def upgrade_run(run, release="0.3.0"):
     run.build = Build(release, "", "", True, "cpu")
-    proposer = Mock(proposed=Mock(run=run), propose=lambda command: run.apply_command(command, b""))
+    proposer = Mock(proposed=Mock(run=run), propose=lambda command: apply_run_command(run, command, b""))
     seal_inherited_windows(proposer)
     return Seals(run, proposer, Mock())
 
@@ -54,7 +55,7 @@ def send_request(proposer, request, run_leader=None):
 @pytest.mark.parametrize("is_paused", [False, True])
 def test_opened_windows_stay_sealed(release, sealed_count, is_paused):
     run = Leader(depth=4).run
-    run.apply_command(PauseRun(0 if is_paused else None), b"")
+    apply_run_command(run, PauseRun(0 if is_paused else None), b"")
     seals = upgrade_run(run, release)
     assert not seals.has_stale_seal(None)
     assert seals.unseal_windows() and len(run.sealed_windows) == sealed_count
@@ -78,7 +79,7 @@ def test_continuation_keeps_a_window_only_with_the_same_settings_and_length(
     run = Leader(depth=4).run
     upgrade_run(run)
     epochs, total_steps = run.settings.training.epochs + added_epochs, run.total_steps + added_steps
-    run.apply_command(ContinueRun(b"id", epochs, None, total_steps, factor, False), b"")
+    apply_run_command(run, ContinueRun(b"id", epochs, None, total_steps, factor, False), b"")
     assert run.matches_seal(SealWindow(0, 7, step_count, b"inputs", b"gradients")) == is_match
 
 

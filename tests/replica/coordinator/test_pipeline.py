@@ -9,6 +9,7 @@ import pytest
 from gpsl.ledger import commands
 from gpsl.ledger.commands import Allocation
 from gpsl.ledger.run_state import RunState
+from gpsl.ledger.transitions import apply_run_command
 from gpsl.protocol import client_messages as wire
 from gpsl.replica.coordinator.membership.sample_reports import SampleReports
 from gpsl.replica.coordinator.membership.sessions import Sessions
@@ -54,7 +55,7 @@ class Leader:
             ),
             commands.DrawBlock(0, 0, np.array(slots, SLOT_DTYPE).tobytes()),
         ):
-            self.run.apply_command(command, b"")
+            apply_run_command(self.run, command, b"")
         self.spans = Spans(self)
         self.sessions = Sessions(self, self.spans)
         self.ids = itertools.count(1)
@@ -112,7 +113,7 @@ def test_stuck_client_limits_the_open_windows_to_the_depth(depth):
 
     commit = leader.finish_window(0)
     assert leader.advance_pipeline() == list(range(1, depth))
-    leader.run.apply_command(commit, b"")
+    apply_run_command(leader.run, commit, b"")
     assert leader.advance_pipeline() == list(range(1, depth + 1))
 
 
@@ -141,7 +142,7 @@ def test_schedule_change_applies_to_the_windows_that_are_not_planned():
     for window in range(4):
         leader.advance_pipeline()
         commit = leader.finish_window(window, schedules.get(window))
-        leader.run.apply_command(commit, b"")
+        apply_run_command(leader.run, commit, b"")
         assert commit.step_count == [1, 1, 1, 2][window]
         retained_counts.append(len(leader.run.weights_digests))
     assert retained_counts == [2, 3, 1, 1]
@@ -151,7 +152,7 @@ def test_schedule_change_applies_to_the_windows_that_are_not_planned():
 
 
 def test_replies_after_the_first_commit_open_a_paced_window_without_delay(paced_leader):
-    paced_leader.run.apply_command(paced_leader.finish_window(0), b"")
+    apply_run_command(paced_leader.run, paced_leader.finish_window(0), b"")
     assert paced_leader.advance_pipeline() == [1, 2, 3]
     paced_leader.answer_forward(2, [0])
     assert paced_leader.advance_pipeline() == [1, 2, 3]
@@ -169,11 +170,11 @@ def test_without_replies_one_window_opens_per_pacing_delay(paced_leader):
 @pytest.mark.parametrize("is_committed", [False, True])
 def test_membership_change_voids_a_rescaling_that_no_window_has_used(is_committed):
     leader = Leader(depth=1)
-    leader.run.apply_command(commands.RescaleGradients((-3,)), b"")
+    apply_run_command(leader.run, commands.RescaleGradients((-3,)), b"")
     if is_committed:
         leader.advance_pipeline()
-        leader.run.apply_command(leader.finish_window(0), b"")
-    leader.run.apply_command(commands.DropSamples(0, leader.run.step_count, [9], ""), b"")
+        apply_run_command(leader.run, leader.finish_window(0), b"")
+    apply_run_command(leader.run, commands.DropSamples(0, leader.run.step_count, [9], ""), b"")
     assert leader.run.gradient_exponents == ((-3,) if is_committed else ())
 
 
@@ -184,7 +185,7 @@ def test_unreadable_sample_costs_only_its_client_and_its_substitute():
         leader.answer_forward(window, [1] if window == 2 else CLIENTS)
     pipeline.suspend_windows(2)
     leader.advance_pipeline()
-    leader.run.apply_command(commands.DropSamples(0, 0, [2], "", is_substituted=True), b"")
+    apply_run_command(leader.run, commands.DropSamples(0, 0, [2], "", is_substituted=True), b"")
     pipeline.revise_windows()
     assert [index for index, window in pipeline.windows.items() if window.missing_clients] == [2]
     window = pipeline.windows[2]
@@ -199,7 +200,7 @@ def test_windows_before_a_pending_drop_commit_and_later_ones_do_not_train():
         leader.answer_forward(window)
     leader.pipeline.suspend_windows(2)
     for window in (0, 1):
-        leader.run.apply_command(leader.finish_window(window), b"")
+        apply_run_command(leader.run, leader.finish_window(window), b"")
     assert leader.advance_pipeline() == [2, 3, 4, 5]
     trained = [request.window for request in leader.trainer_requests if type(request) is trainer.TrainWindow]
     assert trained == [0, 1]
@@ -209,7 +210,7 @@ def test_no_window_opens_between_the_commits_of_two_pending_drops():
     leader, proposer = Leader(depth=2, slots=CLIENTS * 3), Mock()
     changes = RowChanges(leader.run, proposer, Mock(pipeline=leader.pipeline), leader.get_time)
     leader.advance_pipeline()
-    leader.run.apply_command(leader.finish_window(0), b"")
+    apply_run_command(leader.run, leader.finish_window(0), b"")
     pending_drops = []
     for client in CLIENTS:
         drop, callbacks = commands.DropSamples(client, 1, [1], "", is_substituted=True), []
@@ -217,7 +218,7 @@ def test_no_window_opens_between_the_commits_of_two_pending_drops():
         changes.propose_change(drop, first_window=1)
         pending_drops.append((drop, callbacks))
     for drop, callbacks in pending_drops:
-        leader.run.apply_command(drop, b"")
+        apply_run_command(leader.run, drop, b"")
         for callback in callbacks:
             callback()
         assert leader.advance_pipeline() == [1]
@@ -232,7 +233,7 @@ def test_sample_that_is_unreadable_only_in_the_backward_pass_prevents_the_update
         leader.advance_pipeline()
         pipeline.handle_window_trained(trainer.WindowTrained(1, window))
     assert pipeline.windows[0].add_gradient(0, 0)
-    leader.run.apply_command(commands.DropSamples(1, 0, [0], "", is_substituted=True), b"")
+    apply_run_command(leader.run, commands.DropSamples(1, 0, [0], "", is_substituted=True), b"")
     pipeline.revise_windows()
     assert not pipeline.windows[0].add_gradient(1, 0)
     leader.advance_pipeline()
@@ -249,7 +250,7 @@ def test_trained_window_keeps_its_activations_if_the_arena_has_room(max_in_fligh
     leader.answer_forward(0)
     leader.advance_pipeline()
     leader.pipeline.handle_window_trained(trainer.WindowTrained(1, 0))
-    leader.run.apply_command(commands.DeferClients([0], commands.Withdrawal(0, 1, 1)), b"")
+    apply_run_command(leader.run, commands.DeferClients([0], commands.Withdrawal(0, 1, 1)), b"")
     leader.pipeline.revise_windows()
     window = leader.pipeline.windows[0]
     assert (window.phase, window.missing_clients, leader.pipeline.training_pass) == (Phase.FORWARD, {1}, 2)
@@ -265,7 +266,7 @@ def test_no_sum_is_readable_before_its_seal_commits_or_before_that_of_an_earlier
         pipeline.handle_window_trained(trainer.WindowTrained(1, window))
     callbacks, requests = [], []
     proposer = Mock(
-        propose=lambda seal: leader.run.apply_command(seal, b""), call_when_committed=callbacks.append
+        propose=lambda seal: apply_run_command(leader.run, seal, b""), call_when_committed=callbacks.append
     )
     seals = Seals(leader.run, proposer, leader.sessions)
     leader.sessions.send_request = lambda client, request: requests.append((client, request.window))
@@ -296,7 +297,7 @@ def test_departed_client_is_not_awaited_for_an_empty_request():
         (commands.DropSamples(0, 0, [0], "", is_substituted=True), {0, 1}),
         (commands.DepartClients([departure], commands.Withdrawal(0, 1, 1)), {1}),
     ]:
-        leader.run.apply_command(command, b"")
+        apply_run_command(leader.run, command, b"")
         leader.pipeline.revise_windows()
         assert leader.pipeline.get_awaited_clients() == awaited_clients
 
@@ -323,7 +324,7 @@ def test_slow_revision_leaves_the_later_windows_to_the_next_attempt():
 
     pipeline._select_samples = select_slowly
     departure = commands.Departure(0, "operator", 0, STEP_COUNT, False)
-    leader.run.apply_command(commands.DepartClients([departure], commands.Withdrawal(0, 10, 1)), b"")
+    apply_run_command(leader.run, commands.DepartClients([departure], commands.Withdrawal(0, 10, 1)), b"")
     pipeline.revise_windows()
     assert leader.advance_pipeline() == [0, 1, 2] and leader.now < 2 * MAX_REVISION_S
 
@@ -336,7 +337,7 @@ def test_queued_error_drops_no_sample_that_a_repeated_request_has_used(is_used):
     leader.advance_pipeline()
     reports.handle_unreadable_samples(leader.pipeline, UnreadableResult(0, 1, 0, [0], "", 0), 0.0)
     if is_used:
-        leader.run.apply_command(leader.finish_window(0), b"")
+        apply_run_command(leader.run, leader.finish_window(0), b"")
     changes.is_idle = True
     reports.process_errors()
     assert changes.propose_change.called != is_used

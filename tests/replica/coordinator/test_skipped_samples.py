@@ -9,6 +9,7 @@ from gpsl.cli.status import format_losses
 from gpsl.client.validation.split_summary import SplitSummary
 from gpsl.ledger.commands import ClientMetrics, RecordEvaluation
 from gpsl.ledger.early_stopping import EarlyStopping
+from gpsl.ledger.transitions import apply_run_command
 from gpsl.protocol import client_messages as wire
 from gpsl.replica.coordinator.operator.status import build_run_status
 from gpsl.replica.messages import trainer_messages as trainer
@@ -37,7 +38,7 @@ def test_early_stopping_pauses_with_the_cause_if_no_sample_is_left():
     evaluation.handle_client_reply(1, REPLY)
     evaluation.check_completion()
     finished = trainer.EvaluationFinished(7, RecordEvaluation(0, 0, {}, [], [1]))
-    leader.run.apply_command(evaluation.handle_trainer_reply(finished), b"")
+    apply_run_command(leader.run, evaluation.handle_trainer_reply(finished), b"")
     assert "all validation samples are skipped; for one client, it needs ids" in leader.run.error
 
 

@@ -4,6 +4,7 @@ import pytest
 
 from gpsl.ledger.commands import CommitWindow, UnsealWindows
 from gpsl.ledger.run_state import RunState
+from gpsl.ledger.transitions import progress
 from gpsl.protocol import masking
 from gpsl.replica.coordinator.environment import broadcast_command
 from gpsl.replica.coordinator.epoch import opener as epoch_opener
@@ -31,15 +32,15 @@ def assert_detection(run_seed, seed_count, violation, message):
 
 def release_weights_before_commit(monkeypatch):
     """The pipeline and the gateways act on a window's proposal."""
-    initialize, propose, extend_chain = RunLeader.__init__, Proposer.propose, RunState._extend_chain
+    initialize, propose, extend_chain = RunLeader.__init__, Proposer.propose, progress._extend_chain
     links = []
 
     def initialize_from_proposed_state(self, *arguments):
         initialize(self, *arguments)
         self._committed = self._run
 
-    def record_link(self, *arguments):
-        links.append(extend_chain(self, *arguments))
+    def record_link(*arguments):
+        links.append(extend_chain(*arguments))
         return links[-1]
 
     def propose_and_release(self, command, *arguments, **keywords):
@@ -50,7 +51,7 @@ def release_weights_before_commit(monkeypatch):
             broadcast_command(self._environment, ChainExtended(run.link_count, is_final=False))
 
     monkeypatch.setattr(RunLeader, "__init__", initialize_from_proposed_state)
-    monkeypatch.setattr(RunState, "_extend_chain", record_link)
+    monkeypatch.setattr(progress, "_extend_chain", record_link)
     monkeypatch.setattr(Proposer, "propose", propose_and_release)
 
 

@@ -20,6 +20,7 @@ from gpsl.ledger.commands import (
     get_sample_counts,
 )
 from gpsl.ledger.run_state import RunState
+from gpsl.ledger.transitions import apply_run_command
 from gpsl.protocol import operator_messages as api
 from gpsl.sampling.deferral import can_restore_slots
 from gpsl.sampling.schedule import Selection, rank_occurrences
@@ -61,7 +62,7 @@ def extend_horizon(run: RunState, admission: AdmitClient) -> AdmitClient:
     run = replace(
         run, epoch=copy.deepcopy(run.epoch), departures={**run.departures}, holdings={**run.holdings}
     )
-    run.apply_command(admission, b"")
+    apply_run_command(run, admission, b"")
     return replace(admission, total_steps=compute_return_horizon(run, admission.client))
 
 

@@ -18,6 +18,7 @@ from collections import Counter
 
 from gpsl.ledger import commands
 from gpsl.ledger.run_state import RunState
+from gpsl.ledger.transitions import apply_run_command
 from gpsl.protocol import client_messages as wire
 from gpsl.replica.coordinator.membership.drop_guard import GuardedLoss
 from gpsl.replica.coordinator.membership.sessions import Sessions
@@ -190,7 +191,7 @@ def count_unchanged_windows(run: RunState, command: commands.Command) -> int:
     def count_equal_selections(*changes: commands.Command) -> int:
         changed_run = copy.deepcopy(run)
         for change in changes:
-            changed_run.apply_command(change, b"")
+            apply_run_command(changed_run, change, b"")
         return sum(
             itertools.takewhile(bool, map(has_same_rows, selections, changed_run.select_sealed_samples()))
         )

@@ -1,0 +1,106 @@
+"""The commands that start, pause, continue and stop a run."""
+
+import msgspec
+
+from gpsl.ledger.commands.base import BaseCommand, RequestedCommand
+from gpsl.ledger.commands.membership import (
+    AcceptInputs,
+    AcceptLoss,
+    DepartClients,
+)
+from gpsl.ledger.layout import Layout
+from gpsl.settings import PipelineSettings, RunSettings, SettingValue, WindowSchedule
+
+
+class AbandonedRun(msgspec.Struct, frozen=True):
+    """A run whose trial has failed."""
+
+    run_id: str
+    committed_steps: int
+    reason: str
+
+    def __str__(self) -> str:
+        return f"run {self.run_id} was abandoned after step {self.committed_steps:,}: {self.reason}"
+
+
+class Predecessor(msgspec.Struct, frozen=True):
+    """The run that a `StartRun` abandons, and what the new run inherits from it."""
+
+    run: AbandonedRun
+    holdings: dict[int, int]
+    membership: "tuple[DepartClients, AcceptLoss, AcceptInputs]"
+    """The first commands of the new run."""
+    learning_rate_factor: float
+
+
+class StartRun(BaseCommand, frozen=True, tag="StartRun"):
+    run_id: bytes
+    settings: RunSettings
+    initial_weights_digest: bytes | None = None
+    pause_step: int | None = None
+    predecessor: Predecessor | None = None
+
+
+class InitializeRun(BaseCommand, frozen=True, tag="InitializeRun"):
+    """Fixes the initial weights and every automatic setting."""
+
+    fingerprint: bytes
+    layout: Layout
+    pipeline: PipelineSettings
+    total_steps: int
+    """The learning-rate horizon."""
+    gradient_bytes: int
+    weights_digest: bytes
+    state_digest: bytes
+    schedule: WindowSchedule | None = None
+
+    def get_schedule(self) -> WindowSchedule:
+        """Return the trainer's first schedule, or else that of `pipeline`."""
+        is_frozen = self.gradient_bytes == 0
+        reason = "the client model has no trainable parameters" if is_frozen else ""
+        return self.schedule or WindowSchedule(
+            self.pipeline.window_steps, self.pipeline.pipeline_depth, not is_frozen, reason
+        )
+
+
+class PauseRun(RequestedCommand, frozen=True, tag="PauseRun"):
+    """Commits no window after the one that contains step `step`. None resumes the run."""
+
+    step: int | None
+    error: str = ""
+    """The failure that paused the run, if it was not an operator."""
+
+
+class ContinueRun(RequestedCommand, frozen=True, tag="ContinueRun"):
+    """Resumes a paused or finished run with other limits or another rate, and with its optimizer state."""
+
+    request_id: bytes
+    epochs: int
+    max_steps: int | None
+    total_steps: int
+    """The new learning-rate horizon. The schedulers continue as if the run had always had it."""
+    learning_rate_factor: float
+    """Multiplies the schedulers' rates."""
+    replans_windows: bool
+    """Discards all planned windows but the first, so that finished client layers train again at once."""
+
+    def update_settings(self, settings: RunSettings) -> RunSettings:
+        training = msgspec.structs.replace(settings.training, epochs=self.epochs, max_steps=self.max_steps)
+        return msgspec.structs.replace(settings, training=training)
+
+
+class ChangeSettings(RequestedCommand, frozen=True, tag="ChangeSettings"):
+    values: dict[str, SettingValue]
+    """By key of the `[cluster]` table."""
+
+    def __str__(self) -> str:
+        return ", ".join(f"cluster.{key} = {value!r}" for key, value in self.values.items())
+
+    def update_settings(self, settings: RunSettings) -> RunSettings:
+        return msgspec.structs.replace(
+            settings, cluster=msgspec.structs.replace(settings.cluster, **self.values)
+        )
+
+
+class StopRun(BaseCommand, frozen=True, tag="StopRun"):
+    pass

@@ -1,0 +1,84 @@
+"""The commands that fix an epoch's members and its slots."""
+
+import itertools
+
+import msgspec
+
+from gpsl.ledger.commands.base import BaseCommand
+
+
+class Allocation(msgspec.Struct, frozen=True, array_like=True):
+    """A client's committed part of one epoch. With the seed, it determines the client's sample order."""
+
+    epoch: int
+    sample_count: int
+    digest: bytes
+    """The digest of the client's sample list."""
+    head_count: int = 0
+    excluded: tuple[int, ...] = ()
+    """Indices in the sample list that the head must avoid: the previous epoch's tail, and unreadable ones."""
+    content_probes: bytes = b""
+    """Identifies the data behind the list; see `gpsl.client.datasets.content_probes`."""
+    max_input_magnitude: float | None = None
+    """The client holds back a window with a larger input value."""
+    max_label_magnitude: float | None = None
+    """It holds back every window while `ContentProbes.label_magnitude` is larger."""
+    head_indices: tuple[int, ...] = ()
+    """The head's samples, if it was drawn from another sample list before a `ReopenEpoch`."""
+    is_reordered: bool = False
+    """Whether samples without ids have other indices than in the client's previous allocation."""
+    probe_magnitude: float | None = None
+    """The largest input behind `content_probes`. None in the allocations of 0.4.0 and earlier."""
+
+    def keeps_indices(self, previous: "Allocation") -> bool:
+        return self.digest == previous.digest and not self.is_reordered
+
+
+def get_sample_counts(allocations: list[Allocation | None]) -> dict[int, int]:
+    return {client: allocation.sample_count for client, allocation in enumerate(allocations) if allocation}
+
+
+class RecordHoldings(BaseCommand, frozen=True, tag="RecordHoldings"):
+    """Raises the holdings of clients that have answered an inventory round, even if no epoch opens."""
+
+    sample_counts: dict[int, int]
+
+
+class OpenEpoch(BaseCommand, frozen=True, tag="OpenEpoch"):
+    """Fixes an epoch's membership. With head slots, it takes effect when the boundary step commits."""
+
+    epoch: int
+    allocations: list[Allocation | None] = msgspec.field(name="shares")
+    """Indexed by client; None for a client that is not a member."""
+    head_slots: bytes
+    total_steps: int | None = None
+    """Corrects the learning-rate horizon of a `ContinueRun` that no step has followed yet."""
+    extended_total_steps: int | None = None
+    """The horizon once the epoch has begun, if a client that enters takes the run beyond the current one."""
+    split_summaries: dict[int, bytes] = {}
+    """By client; see `gpsl.client.validation.split_summary`."""
+
+
+class ReopenEpoch(BaseCommand, frozen=True, tag="ReopenEpoch"):
+    """Fixes the membership of a continued run's epoch that had only lent its head to the last step."""
+
+    allocations: list[Allocation | None]
+    """None for a client that keeps its earlier allocation, if any, and stays departed."""
+    total_steps: int | None = None
+    split_summaries: dict[int, bytes] = {}
+
+    def merge_allocations(self, previous: list[Allocation | None]) -> list[Allocation | None]:
+        return [new or old for new, old in itertools.zip_longest(self.allocations, previous)]
+
+
+class VoidOpening(BaseCommand, frozen=True, tag="VoidOpening"):
+    """Voids the pending `OpenEpoch`, because one of its head samples is unreadable."""
+
+    client: int
+    detail: str
+
+
+class DrawBlock(BaseCommand, frozen=True, tag="DrawBlock"):
+    epoch: int
+    block: int
+    slots: bytes

@@ -1,0 +1,66 @@
+"""The commands that seal and commit windows."""
+
+from gpsl.ledger.commands.base import BaseCommand
+from gpsl.settings import WindowSchedule
+
+
+class CommitWindow(BaseCommand, frozen=True, tag="CommitWindow"):
+    window: int
+    attempt: int
+    step_count: int
+    samples_digest: bytes
+    """SHA-256 of the window's clients (uint16) followed by its positions (uint32), in slot order."""
+    weights_digest: bytes
+    state_digest: bytes
+    mean_loss: float
+    requested_at: float
+    """The Unix time of the window's first forward request in this attempt."""
+    schedule: WindowSchedule | None = None
+    """Replaces the schedule for the windows that are not planned yet. None leaves it unchanged."""
+    planned_steps: int = 0
+    """The last step of the planned windows. Up to it, the slots of this window's substitutes are holes."""
+    max_substitute_rounds: int | None = 64
+    """`gpsl.sampling.substitution.MAX_ROUNDS`. `decode_record` sets None, for no limit, before format 5."""
+
+
+class RescaleGradients(BaseCommand, frozen=True, tag="RescaleGradients"):
+    """Sets the fixed-point units of the weight gradients, because the next window's sum was out of range.
+
+    A client that leaves before that window commits voids it, since the window's samples then differ.
+    """
+
+    exponents: tuple[int, ...]
+
+
+class SealWindow(BaseCommand, frozen=True, tag="SealWindow"):
+    """Fixes the rows and the inputs of the first unsealed window, before its gradient sum can be read."""
+
+    window_index: int
+    attempt: int
+    step_count: int
+    input_checksum: bytes
+    """Of its activations and labels."""
+    gradient_checksum: bytes
+    """Of its last step's activation gradients, which depend on the learning rates of the steps before."""
+    has_changed_rows: bool = False
+    """Whether 0.3.0 may have summed it with other rows. No repetition matches such a seal."""
+
+
+class UnsealWindows(BaseCommand, frozen=True, tag="UnsealWindows"):
+    """No replica has read the sums of the windows from `first_window` on, and none can any more."""
+
+    first_window: int
+
+
+class DiscardSealedWindows(BaseCommand, frozen=True, tag="DiscardSealedWindows"):
+    """Drops the samples of sealed windows, so that no later sum of this epoch contains one of them."""
+
+    step: int
+    positions: dict[int, list[int]]
+    """By client. Their slots are holes."""
+    kept_window_count: int = 0
+    """This many of the oldest stay sealed."""
+
+    @property
+    def sample_count(self) -> int:
+        return sum(map(len, self.positions.values()))

@@ -1,0 +1,30 @@
+"""Keeps a run's checkpoints and their evaluations."""
+
+from gpsl.ledger import commands
+from gpsl.ledger.run_state import RunState
+from gpsl.ledger.transitions.control import set_pause_step
+
+
+def expire_checkpoints(run: RunState) -> list[bytes]:
+    """Remove the checkpoints beyond `keep_checkpoints` but the best, and return their digests."""
+    kept_count = run.settings.training.keep_checkpoints or len(run.checkpoints)
+    expired = [
+        checkpoint
+        for checkpoint in run.checkpoints[:-kept_count]
+        if not (run.early_stopping and run.early_stopping.may_be_best(checkpoint.step))
+    ]
+    run.checkpoints = [checkpoint for checkpoint in run.checkpoints if checkpoint not in expired]
+    return [checkpoint.state_digest for checkpoint in expired]
+
+
+def record_evaluation(run: RunState, command: commands.RecordEvaluation) -> None:
+    run.evaluation = command
+    run.validated_clients.update(result.client for result in command.clients)
+    if run.early_stopping and (error := run.early_stopping.add_evaluation(command)):
+        set_pause_step(run, run.step_count, error)
+
+
+def record_build(run: RunState, build: commands.Build) -> None:
+    if run.early_stopping:
+        run.early_stopping.record_build(build, run.build)
+    run.build = build

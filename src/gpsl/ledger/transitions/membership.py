@@ -1,0 +1,124 @@
+"""Removes clients and samples from the current epoch, and returns clients to it."""
+
+import msgspec
+import numpy as np
+
+from gpsl.ledger import commands
+from gpsl.ledger.run_state import RunState
+from gpsl.ledger.transitions.control import extend_horizon
+from gpsl.ledger.transitions.epochs import update_holdings, void_opening
+from gpsl.sampling.permutation import INDEX_DTYPE
+from gpsl.sampling.schedule import Selection
+
+
+def depart_clients(run: RunState, command: commands.DepartClients) -> None:
+    void_opening(run)
+    for departure in command.departures:
+        if earlier := run.departures.get(departure.client):
+            departure = msgspec.structs.replace(departure, dropped_samples=earlier.dropped_samples)
+        run.departures[departure.client] = departure
+        run.deferrals.pop(departure.client, None)
+        run.leaving_clients.discard(departure.client)
+        if departure.sample_count is not None:
+            update_holdings(run, {departure.client: departure.sample_count})
+        _remove_client(run, departure.client, command.withdrawal)
+
+
+def defer_clients(run: RunState, command: commands.DeferClients) -> None:
+    void_opening(run)
+    for client in command.clients:
+        run.deferrals[client] = run.step_count
+        _remove_client(run, client, command.withdrawal)
+
+
+def record_presence(run: RunState, clients: list[int]) -> None:
+    for client in clients:
+        run.departures[client] = msgspec.structs.replace(run.departures[client], has_reconnected=True)
+
+
+def record_leave(run: RunState, command: commands.RecordLeave) -> None:
+    if command.is_leaving:
+        run.leaving_clients.add(command.client)
+    else:
+        run.leaving_clients.discard(command.client)
+
+
+def drop_samples(run: RunState, command: commands.DropSamples) -> None:
+    assert run.epoch
+    void_opening(run)
+    run.epoch.schedule.drop_samples(command.client, command.positions, command.is_substituted)
+    if not command.is_substituted:
+        run.gradient_exponents = run.committed_gradient_exponents
+
+
+def drop_missed_samples(run: RunState, command: commands.DropMissedSamples) -> None:
+    assert run.epoch and command.client in run.departures
+    run.epoch.schedule.drop_missed_samples(command.client)
+    if run.departures[command.client].reason in commands.GUARDED_REASONS:
+        counts = run.epoch.guarded_missed_counts
+        counts[command.client] = counts.get(command.client, 0) + command.sample_count
+
+
+def accept_loss(run: RunState, command: commands.AcceptLoss) -> None:
+    run.accepted_shortfalls |= command.shortfalls
+    run.accepted_unreadable_counts |= command.unreadable_counts
+    if run.epoch:
+        run.epoch.guarded_missed_counts.clear()
+
+
+def accept_inputs(run: RunState, clients: list[int]) -> None:
+    run.accepted_input_clients.update(clients)
+    for allocations in (epoch.allocations for epoch in (run.epoch, run.opening) if epoch):
+        for client in clients:
+            if client < len(allocations) and (allocation := allocations[client]):
+                allocations[client] = msgspec.structs.replace(
+                    allocation, max_input_magnitude=None, max_label_magnitude=None
+                )
+
+
+def admit_client(run: RunState, command: commands.AdmitClient) -> None:
+    assert run.epoch and not run.opening
+    client, sample_count = command.client, command.allocation.sample_count
+    update_holdings(run, {client: sample_count})
+    run.split_summaries |= command.split_summaries
+    offsets = np.frombuffer(command.offsets, INDEX_DTYPE)
+    run.epoch.add_absent_member(client, command.allocation, offsets, run.holdings[client])
+    run.departures[client] = msgspec.structs.replace(
+        run.departures[client], dropped_samples=sample_count, may_return=True
+    )
+    extend_horizon(run, command.total_steps)
+
+
+def readmit_client(run: RunState, command: commands.ReadmitClient) -> None:
+    assert run.epoch
+    void_opening(run)
+    extend_horizon(run, command.total_steps)
+    run.epoch.schedule.readmit_client(
+        command.client,
+        np.frombuffer(command.offsets, INDEX_DTYPE),
+        run.count_epoch_rows(command.planned_steps),
+        command.planned_slots,
+        np.frombuffer(command.hole_slots, INDEX_DTYPE),
+    )
+    if not command.planned_steps:
+        run.gradient_exponents = run.committed_gradient_exponents
+    if run.deferrals.pop(command.client, None) is None:
+        run.epoch.returned_clients.add(command.client)
+        del run.departures[command.client]
+
+
+def confirm_returns(run: RunState, selection: Selection) -> None:
+    """A client that trains but never validates must not cost a timeout in each required evaluation."""
+    if run.epoch and run.epoch.returned_clients:
+        result = run.evaluation if run.early_stopping else None
+        failed_clients = set(result.missing_clients).difference(result.skipped_samples) if result else ()
+        run.epoch.returned_clients -= set(selection.clients.tolist()).difference(failed_clients)
+
+
+def _remove_client(run: RunState, client: int, withdrawal: commands.Withdrawal) -> None:
+    run.gradient_exponents = run.committed_gradient_exponents
+    if run.epoch and run.epoch.get_allocation(client):
+        if run.epoch.schedule.is_active[client] and withdrawal.attempt:
+            run.withdrawals.setdefault(client, []).append(withdrawal)
+        planned_rows = run.count_epoch_rows(withdrawal.planned_steps)
+        run.epoch.schedule.remove_client(client, planned_rows, client in run.deferrals)

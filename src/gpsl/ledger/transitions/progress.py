@@ -1,0 +1,82 @@
+"""Initializes a run and commits its windows, each with a link of the hash chain."""
+
+import hashlib
+
+from gpsl.ledger import commands
+from gpsl.ledger.chain import decode_links, encode_link
+from gpsl.ledger.early_stopping import EarlyStopping
+from gpsl.ledger.run_state import Effects, RunState, digest_samples
+from gpsl.ledger.transitions.checkpoints import expire_checkpoints
+from gpsl.ledger.transitions.control import extend_horizon
+from gpsl.ledger.transitions.epochs import begin_pending_epoch
+from gpsl.ledger.transitions.membership import confirm_returns
+from gpsl.sampling.schedule import Selection
+from gpsl.schedule.windows import fill_pipeline
+from gpsl.settings import RateChange, WindowSchedule
+
+
+def initialize_run(run: RunState, command: commands.InitializeRun, payload: bytes) -> Effects:
+    assert run.initialization is None
+    run.initialization, run.total_steps = command, command.total_steps
+    run.early_stopping = EarlyStopping.from_settings(run.settings.training)
+    run.weights_digests, run.state_digest = [command.weights_digest], command.state_digest
+    _plan_windows(run, command.get_schedule())
+    if run.learning_rate_factor != 1:  # That of the predecessor.
+        run.rate_change = RateChange(0, run.total_steps, 1.0)
+    released = () if command.pipeline.trial else run.list_initial_blobs()
+    return Effects(released, _extend_chain(run, 0, payload))
+
+
+def commit_window(run: RunState, command: commands.CommitWindow, payload: bytes) -> Effects:
+    assert run.epoch and run.schedule and command.window == run.window_count
+    sample_count = command.step_count * run.settings.training.batch_size
+    if opening := run.opening:
+        selection: Selection | None = run.select_boundary_samples(command.max_substitute_rounds)
+        begin_pending_epoch(run)
+    else:
+        selection = run.epoch.schedule.select_samples(sample_count, max_rounds=command.max_substitute_rounds)
+        assert selection, "a window commits only after its slots"
+        run.epoch.schedule.commit_selection(selection, run.count_epoch_rows(command.planned_steps))
+    assert selection and len(selection.clients) == sample_count, "every step has exactly B samples"
+    assert digest_samples(selection) == command.samples_digest, "a window uses the logged slots"
+    confirm_returns(run, selection)
+
+    is_checkpoint = run.passes_checkpoint(run.step_count + command.step_count)
+    released = [] if run.latest_checkpoint in run.checkpoints[-1:] else [run.state_digest]
+    run.is_exact &= _is_window_exact(run, command.step_count)
+    run.step_count += command.step_count
+    run.window_count += 1
+    run.mean_loss, run.rate_change = command.mean_loss, None
+    run.committed_gradient_exponents = run.gradient_exponents
+    run.state_digest = command.state_digest
+    run.weights_digests.append(command.weights_digest)
+    del run.planned_windows[0], run.sealed_windows[:1]
+    _plan_windows(run, command.schedule or run.schedule)
+    extend_horizon(run, opening.extended_total_steps if opening else None)
+    while len(run.weights_digests) > run.window_count + 1 - run.planned_windows[0].weights_version:
+        released.append(run.weights_digests.pop(0))
+    if is_checkpoint:
+        run.checkpoints.append(run.latest_checkpoint)
+        released += expire_checkpoints(run)
+    return Effects(tuple(released), _extend_chain(run, command.attempt, payload))
+
+
+def _is_window_exact(run: RunState, step_count: int) -> bool:
+    """Return whether the first planned window equals `step_count` steps of centralized training."""
+    assert run.initialization
+    plan = run.planned_windows[0]
+    is_synchronous = plan.trains_client and step_count == 1 and plan.weights_version == run.window_count
+    return not run.deferrals and (is_synchronous or run.initialization.gradient_bytes == 0)
+
+
+def _plan_windows(run: RunState, schedule: WindowSchedule) -> None:
+    run.schedule = schedule
+    fill_pipeline(run.planned_windows, schedule, run.window_count)
+
+
+def _extend_chain(run: RunState, attempt: int, payload: bytes) -> bytes:
+    entry_digest = hashlib.sha256(payload).digest()
+    link = encode_link(run.chain_hash, run.step_count, attempt, run.weights_digests[-1], entry_digest)
+    run.chain_hash = next(decode_links(link)).chain_hash
+    run.link_count += 1
+    return link
