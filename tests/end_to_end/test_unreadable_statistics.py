@@ -24,7 +24,7 @@ def test_audit_accepts_many_epoch_boundaries_with_unreadable_samples(tmp_path):
         population={"sample_counts": SAMPLE_COUNTS},
         task={"overrides_path": str(overrides_path)},
     ).run_to_end()
-    assert result.list_commands(commands.VoidOpening)
+    assert 0 < len(result.list_commands(commands.VoidOpening)) <= 2 * EPOCH_COUNT
     assert summary["dropped_samples"] == EPOCH_COUNT * len(UNREADABLE_INDICES)
 
     # The audit does not test the heads' counts in such a run, so compare them with the readable pool here.

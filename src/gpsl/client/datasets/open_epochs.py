@@ -118,7 +118,8 @@ class OpenEpochs:
         self._logs_directory = state_directory / USE_LOGS_DIRECTORY_NAME / run_id.hex()
         self.data_by_epoch: dict[int, EpochData] = {}
         self.unreadable_heads: dict[tuple[int, bytes], dict[int, bool]] = {}
-        """By epoch, list digest and index: whether only the augmentation failed, which no check shows."""
+        """The head candidates that may be unreadable, by epoch, list digest and index. The value is True if
+        only the augmentation failed, which no check shows. An inventory checks the others."""
         self._use_log: UseLog | None = None
         """The last one that was opened. It remembers a refusal through a new load."""
 

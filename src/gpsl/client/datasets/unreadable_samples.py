@@ -1,5 +1,6 @@
 """Finds the samples that made a chunk unreadable, and measures whether they belong to a burst."""
 
+import itertools
 import time
 from collections.abc import Iterator
 
@@ -15,6 +16,10 @@ from gpsl.client.passes.chunks import Chunk
 from gpsl.errors import DataError
 from gpsl.model.loading import convert_task_errors
 from gpsl.protocol import client_messages as wire
+from gpsl.sampling.permutation import iterate_head_candidates
+
+SUSPECTED_HEAD_BATCHES = 4
+"""After a burst in a boundary step's head, the next inventory checks this many batches of candidates."""
 
 
 def discard_failed_datasets(epochs: OpenEpochs, job: WindowJob) -> None:
@@ -49,11 +54,27 @@ def report_unreadable_samples(
             raise cause.__cause__ or cause
     requested_count = sum(len(chunk.indices) for chunk in chunks)
     burst_size = 0 if is_augmentation else _measure_burst(epochs, job, failures, requested_count)
+    if burst_size:
+        _add_suspected_heads(epochs, job)
     detail = ", ".join(sorted(set(errors.values())))
     data = failures[0][0]
     indices = [index for other, index in failures if other is data and burst_size]
     ranges = find_unreadable_ranges(data.is_unreadable, data.committed_list.sample_count, indices)
     return wire.UnreadableSamples(job.request_key, list(errors), detail, burst_size, ranges)
+
+
+def _add_suspected_heads(epochs: OpenEpochs, job: WindowJob) -> None:
+    """Make the next inventory check the replacements of an unreadable head.
+
+    Each round of unreadable replacements would otherwise cost an inventory of every client.
+    """
+    allocation, training = job.request.head_allocation, epochs.source.engine.training
+    if allocation and (heads := epochs.unreadable_heads.get((allocation.epoch, allocation.digest))):
+        candidates = iterate_head_candidates(
+            allocation.sample_count, training.get_order_seed(), allocation.epoch, epochs.source.client_index
+        )
+        for index in itertools.islice(candidates, SUSPECTED_HEAD_BATCHES * training.batch_size):
+            heads.setdefault(index, False)
 
 
 def _measure_burst(
