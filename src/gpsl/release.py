@@ -6,7 +6,7 @@ FIRST_RELEASE = "0.1.0"
 
 
 def describe_mismatch(own_version: int, peer_version: int, peer_release: str, peer: str) -> str:
-    """Operators of every release parse the first four words."""
+    """Operators up to release 0.4.0 parse the first four words."""
     older_side = peer if peer_version < own_version else "the replica that refuses it"
     return (
         f"expected protocol version {own_version} (gpsl {RELEASE}), but {peer} has version {peer_version} "

@@ -13,6 +13,7 @@ from gpsl.errors import ConfigurationError
 from gpsl.ledger.chain import ChainError, read_link
 from gpsl.model.task import ClientContext
 from gpsl.protocol import client_messages as wire
+from gpsl.protocol import error_codes
 from gpsl.settings import RunSettings, TrainingSettings
 from gpsl.transport.key_agreement import MaskingKey
 from gpsl.transport.tls import Credentials
@@ -176,6 +177,6 @@ def test_refused_process_tells_the_next_leader():
     client = Client()
     assert client.sent_messages[-1].refusal_age_s is None
     client.get_time = Mock(side_effect=[10.0, 13.0])
-    client.receive_message(wire.Refusal(wire.SECOND_PROCESS_DETAIL))
+    client.receive_message(wire.Refusal("any text", error_codes.SECOND_PROCESS))
     client.receive_message(wire.Announcement(2, RUN_ID, RunSettings(), 0, 5))
     assert client.sent_messages[-1].refusal_age_s == 3.0

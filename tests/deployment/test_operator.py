@@ -14,8 +14,9 @@ from gpsl.deployment.bundle import load_bundle
 from gpsl.deployment.operator import NoLeaderError, Operator
 from gpsl.deployment.provision import provision_cluster
 from gpsl.deployment.versions import VersionMismatchError
+from gpsl.protocol import error_codes
 from gpsl.protocol import operator_messages as api
-from gpsl.protocol.client_messages import PROTOCOL_VERSION, Hello, Refusal
+from gpsl.protocol.client_messages import Hello, Refusal
 from gpsl.settings import PipelineSettings
 from gpsl.transport.connection import Connection
 from gpsl.transport.tls import Credentials, build_server_context
@@ -86,13 +87,13 @@ def pause_run(operator):
         (build_status(pipeline={"added_setting": 1}), UPGRADE_OPERATOR),
         (build_status(phase="added_phase"), UPGRADE_OPERATOR),
         (
-            Refusal(f"expected protocol version {PROTOCOL_VERSION + 1}; install the same gpsl"),
+            Refusal("any text", error_codes.PEER_TOO_OLD),
             UPGRADE_OPERATOR,
         ),
         (build_status(removed_field="checkpoint_steps"), UPGRADE_REPLICAS),
         (["ReplicaStatus", 0, "leader"], UPGRADE_REPLICAS),
         (
-            Refusal(f"expected protocol version {PROTOCOL_VERSION - 1}; install the same gpsl"),
+            Refusal("any text", error_codes.PEER_TOO_NEW),
             UPGRADE_REPLICAS,
         ),
     ],

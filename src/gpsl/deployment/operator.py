@@ -19,6 +19,7 @@ from gpsl.protocol import operator_messages as api
 from gpsl.protocol.client_messages import HELLO, Heartbeat, Refusal, RevocationUpdate
 from gpsl.transport.connection import Connection
 from gpsl.transport.dialing import Connector
+from gpsl.transport.framing import UnknownMessage
 from gpsl.transport.silence import SilenceTimer
 from gpsl.transport.tls import build_client_context, get_peer_identity
 
@@ -81,7 +82,7 @@ class Operator:
             elif isinstance(message, RevocationUpdate):
                 if self.revocation_file:
                     self.revocation_file.add_list(message.signed)
-            elif not isinstance(message, Heartbeat | api.BlobPart):
+            elif not isinstance(message, Heartbeat | api.BlobPart | UnknownMessage):
                 outcomes.put_nowait(message)
 
         hello, is_repeated_poll = HELLO, replica in self._synchronized_ids and request == api.GetStatus()

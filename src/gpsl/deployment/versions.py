@@ -9,9 +9,9 @@ import re
 import msgspec
 
 from gpsl.errors import GpslError
-from gpsl.protocol.client_messages import PROTOCOL_VERSION, Refusal
+from gpsl.protocol.client_messages import Refusal
+from gpsl.protocol.error_codes import PEER_TOO_NEW, PEER_TOO_OLD
 
-_REFUSED_VERSION = re.compile(r"expected protocol version (\d+)")
 _UNKNOWN_CONTENT = re.compile(r"Object contains unknown field|Invalid enum value")
 _MISSING_CONTENT = re.compile(r"Object missing required field|Expected `array` of at least length")
 
@@ -26,9 +26,8 @@ class VersionMismatchError(GpslError):
 
 def check_version(replica: int, outcome: object) -> None:
     """Raise `VersionMismatchError` if `outcome`, a reply or a connection's error, shows another version."""
-    if isinstance(outcome, Refusal) and (match := _REFUSED_VERSION.match(outcome.detail)):
-        evidence = f"protocol version {match[1]} there, {PROTOCOL_VERSION} here"
-        raise VersionMismatchError(replica, int(match[1]) > PROTOCOL_VERSION, evidence)
+    if isinstance(outcome, Refusal) and outcome.code in (PEER_TOO_OLD, PEER_TOO_NEW):
+        raise VersionMismatchError(replica, outcome.code == PEER_TOO_OLD, outcome.detail)
     if isinstance(outcome, Exception) and isinstance(outcome.__cause__, msgspec.ValidationError):
         evidence = str(outcome.__cause__)
         if _UNKNOWN_CONTENT.match(evidence):

@@ -6,7 +6,7 @@ repetition names the same samples unless it has a higher revision.
 """
 
 import itertools
-from typing import Annotated, Literal
+from typing import TYPE_CHECKING, Annotated, Any, Literal
 
 import msgspec
 from msgspec import Meta
@@ -16,13 +16,13 @@ from gpsl.ledger.commands import Allocation, Withdrawal
 from gpsl.ledger.layout import Layout
 from gpsl.protocol.fixed_point import GradientFormat
 from gpsl.protocol.signed_revocations import SignedRevocations
+from gpsl.protocol.versions import MIN_PROTOCOL_VERSION, PROTOCOL_VERSION, convert_known_values
 from gpsl.release import FIRST_RELEASE, RELEASE
 from gpsl.sampling.permutation import INDEX_DTYPE
 from gpsl.settings import RunSettings
-from gpsl.transport.framing import MAX_FRAME_BYTES, Message
+from gpsl.transport.framing import MAX_FRAME_BYTES, Message, UnknownMessage
 from gpsl.transport.key_agreement import MaskingKey
 
-PROTOCOL_VERSION = 5
 MAX_DETAIL_CHARACTERS = 2000
 SECOND_PROCESS_DETAIL = "two processes use its bundle, and one is refused; run each bundle on one host only"
 MAX_CONTROL_FRAME_BYTES = 2**20
@@ -37,6 +37,12 @@ Such transfers are spared the round trip that pacing adds to each upload."""
 Digest = Annotated[bytes, Meta(min_length=32, max_length=32)]
 Detail = Annotated[str, Meta(max_length=MAX_DETAIL_CHARACTERS)]
 Count = Annotated[int, Meta(ge=0, lt=2**32)]
+ErrorCode = Annotated[str, Meta(max_length=64)]
+"""A constant of `gpsl.protocol.error_codes`. A receiver treats an unknown code like the empty one."""
+if TYPE_CHECKING:
+    AnnouncedSettings = RunSettings
+else:
+    AnnouncedSettings = dict[str, Any]  # `Announcement.__post_init__` converts it.
 
 
 class WindowSpec(msgspec.Struct, frozen=True, array_like=True):
@@ -80,24 +86,30 @@ class SplitContext(msgspec.Struct, frozen=True, array_like=True):
     has_initial_weights: bool = False
 
 
-class Heartbeat(Message):
+class Heartbeat(Message, tag="Heartbeat"):
     """Sent by both sides, so that each detects a silently dead connection."""
 
 
 # From the client.
 
 
-class Hello(Message):
+class Hello(Message, tag="Hello"):
     protocol_version: int
+    """The highest version that the sender speaks."""
     release: Annotated[str, Meta(max_length=64)] = FIRST_RELEASE
     revocations: Annotated[list[SignedRevocations], Meta(max_length=MAX_HELLO_LISTS)] | None = None
     """Those that the sender has stored. With None, it gets no `RevocationUpdate`."""
+    min_protocol_version: int | None = None
+    """The lowest version that the sender speaks. None means `protocol_version`."""
+
+    def supports_version(self, version: int) -> bool:
+        return (self.min_protocol_version or self.protocol_version) <= version <= self.protocol_version
 
 
-HELLO = Hello(PROTOCOL_VERSION, RELEASE)
+HELLO = Hello(PROTOCOL_VERSION, RELEASE, min_protocol_version=MIN_PROTOCOL_VERSION)
 
 
-class Join(Message):
+class Join(Message, tag="Join"):
     term: int
     run_id: bytes
     fingerprint: Digest
@@ -114,7 +126,7 @@ class Join(Message):
     """False if the client cannot run the Task, and joins only to leave."""
 
 
-class Inventory(Message):
+class Inventory(Message, tag="Inventory"):
     request_id: int
     sample_count: Count
     digest: Digest
@@ -135,7 +147,7 @@ class Inventory(Message):
     """See `gpsl.client.validation.split_summary`."""
 
 
-class ActivationRows(Message):
+class ActivationRows(Message, tag="ActivationRows"):
     """A leading part of the activations. The `ForwardReply` holds the last one."""
 
     request_key: RequestKey
@@ -143,7 +155,7 @@ class ActivationRows(Message):
     activations: memoryview
 
 
-class ForwardReply(Message):
+class ForwardReply(Message, tag="ForwardReply"):
     request_key: RequestKey
     activations: memoryview
     labels: memoryview
@@ -154,14 +166,14 @@ class ForwardReply(Message):
     checksums: PassChecksums = PassChecksums()
 
 
-class BackwardReply(Message):
+class BackwardReply(Message, tag="BackwardReply"):
     request_key: RequestKey
     gradient: memoryview
     """The gradients of the trainable parameters, summed over the window, as masked fixed-point words."""
     checksums: PassChecksums = PassChecksums()
 
 
-class SumKey(Message):
+class SumKey(Message, tag="SumKey"):
     """The answer to `SumKeyRequest`."""
 
     training_pass: int
@@ -169,7 +181,7 @@ class SumKey(Message):
     key: Digest
 
 
-class UploadOffer(Message):
+class UploadOffer(Message, tag="UploadOffer"):
     """A paced reply is ready. Each of its parts waits for an `UploadGrant`."""
 
     upload_id: Count
@@ -178,16 +190,16 @@ class UploadOffer(Message):
     part_bytes: Annotated[int, Meta(ge=0, le=MAX_FRAME_BYTES)]
 
 
-class CancelUploads(Message):
+class CancelUploads(Message, tag="CancelUploads"):
     """The remaining parts of all offers so far will not be sent."""
 
 
-class Pong(Message):
+class Pong(Message, tag="Pong"):
     is_delayed: bool = False
     """Whether a computation may have kept the client from reading, so that the round trip says nothing."""
 
 
-class UnreadableSamples(Message):
+class UnreadableSamples(Message, tag="UnreadableSamples"):
     request_key: RequestKey
     rows: list[Count]
     """Indices into the request's positions."""
@@ -200,7 +212,7 @@ class UnreadableSamples(Message):
     """The start and stop, in the sample list, of each run of unreadable samples. They identify the burst."""
 
 
-class InputOutlier(Message):
+class InputOutlier(Message, tag="InputOutlier"):
     """Sent instead of a reply whose inputs or labels exceed their limit in the `Allocation`."""
 
     attempt: int
@@ -211,7 +223,7 @@ class InputOutlier(Message):
     quantity: Literal["inputs", "labels"] = "inputs"
 
 
-class ValidationReply(Message):
+class ValidationReply(Message, tag="ValidationReply"):
     evaluation_id: int
     first_row: Count
     total_rows: Count
@@ -229,24 +241,24 @@ class ValidationReply(Message):
     skip_reason: Detail = ""
 
 
-class Leave(Message):
+class Leave(Message, tag="Leave"):
     reason: Literal["announced", "sample_list_changed"]
 
 
-class ReturnRequest(Message):
+class ReturnRequest(Message, tag="ReturnRequest"):
     """The answer to `ReturnOffer`: the client has the sample list and can serve again."""
 
     blocked_s: float = 0.0
     """The longest time that a pass has blocked the client's event loop since its last `ReturnRequest`."""
 
 
-class DatasetLoaded(Message):
+class DatasetLoaded(Message, tag="DatasetLoaded"):
     """Loads of datasets or samples have returned. They block the heartbeats. This needs no session."""
 
     duration_s: Annotated[float, Meta(ge=0)]
 
 
-class Problem(Message):
+class Problem(Message, tag="Problem"):
     """Why the client cannot serve."""
 
     detail: Detail
@@ -257,7 +269,7 @@ class Problem(Message):
 # From the gateway.
 
 
-class Admission(Message):
+class Admission(Message, tag="Admission"):
     """The answer to the `Hello` of a registered client. It is repeated when the replicas change."""
 
     client_index: int
@@ -265,12 +277,12 @@ class Admission(Message):
     """The last committed set."""
 
 
-class Announcement(Message):
+class Announcement(Message, tag="Announcement"):
     """This replica leads `term` and trains the given run."""
 
     term: int
     run_id: bytes
-    settings: RunSettings
+    settings: AnnouncedSettings
     client_index: int
     link_count: int
     task_digest: str = ""
@@ -280,53 +292,58 @@ class Announcement(Message):
     task_files: dict[str, bytes] = msgspec.field(default_factory=dict)
     """The digest of each file of the run's Task code, by its relative name."""
 
+    def __post_init__(self) -> None:
+        if isinstance(table := self.settings, dict):
+            self.settings = convert_known_values(table, RunSettings)
+
     @property
     def task_key(self) -> object:
         """A client loads the Task again when this changes, as after other limits or accepted code."""
         return self.run_id, self.settings.training, self.task_digest
 
 
-class RevocationUpdate(Message):
+class RevocationUpdate(Message, tag="RevocationUpdate"):
     """The receiver stores it for every later `Hello`. See `gpsl.replica.gateway.revocation_exchange`."""
 
     signed: SignedRevocations
 
 
-class Refusal(Message):
+class Refusal(Message, tag="Refusal"):
     """Why the gateway closes the connection."""
 
     detail: str
+    code: ErrorCode = ""
 
 
-class Probe(Message):
+class Probe(Message, tag="Probe"):
     """The leader does not hear this client, which answers with a `Heartbeat` to every replica."""
 
     unreachable_replica: int | None = None
     """The client replaces its connection to this replica, or its attempt to connect."""
 
 
-class Ping(Message):
+class Ping(Message, tag="Ping"):
     """Answered with a `Pong` at once."""
 
 
-class UploadGrant(Message):
+class UploadGrant(Message, tag="UploadGrant"):
     """Answered with the next part, unless the upload was cancelled, and a `Pong`."""
 
     upload_id: int
 
 
-class HeartbeatInterval(Message):
+class HeartbeatInterval(Message, tag="HeartbeatInterval"):
     """Replaces the interval that follows from the settings of the `Announcement`."""
 
     interval_s: float
 
 
-class ChainUpdate(Message):
+class ChainUpdate(Message, tag="ChainUpdate"):
     first_index: int
     links: bytes
 
 
-class InventoryRequest(Message):
+class InventoryRequest(Message, tag="InventoryRequest"):
     request_id: int
     epoch: int
     previous_allocation: Allocation | None
@@ -336,7 +353,7 @@ class InventoryRequest(Message):
     split_context: SplitContext = SplitContext()
 
 
-class ForwardRequest(Message):
+class ForwardRequest(Message, tag="ForwardRequest"):
     spec: WindowSpec
     weights: memoryview
     """Empty if the session has had them for this window, or if they are the last that it was sent."""
@@ -368,7 +385,7 @@ class ForwardRequest(Message):
         return len(self.positions) // INDEX_DTYPE.itemsize
 
 
-class GradientRows(Message):
+class GradientRows(Message, tag="GradientRows"):
     """A leading part of the activation gradients. The `BackwardRequest` holds the last one."""
 
     attempt: int
@@ -376,7 +393,7 @@ class GradientRows(Message):
     activation_gradients: memoryview
 
 
-class BackwardRequest(Message):
+class BackwardRequest(Message, tag="BackwardRequest"):
     attempt: int
     window: int
     activation_gradients: memoryview
@@ -391,7 +408,7 @@ class BackwardRequest(Message):
     """Whether the client also adds the mask that only its `SumKey` removes."""
 
 
-class SumKeyRequest(Message):
+class SumKeyRequest(Message, tag="SumKeyRequest"):
     """The window's seal has committed."""
 
     training_pass: int
@@ -400,7 +417,7 @@ class SumKeyRequest(Message):
     """The masking key that the client had in the backward phase. Without it, the client does not answer."""
 
 
-class ValidationRequest(Message):
+class ValidationRequest(Message, tag="ValidationRequest"):
     evaluation_id: int
     weights_version: int
     weights: memoryview
@@ -412,25 +429,25 @@ class ValidationRequest(Message):
     split_context: SplitContext = SplitContext()
 
 
-class ReturnOffer(Message):
+class ReturnOffer(Message, tag="ReturnOffer"):
     allocation: Allocation
     requires_validation: bool = False
     """Whether the client may return only if its validation set loads."""
 
 
-class RowsWithdrawn(Message):
+class RowsWithdrawn(Message, tag="RowsWithdrawn"):
     """The last time that the client left. Sent before each `ReturnOffer`, and in each new session."""
 
     withdrawal: Withdrawal
 
 
-class Departed(Message):
+class Departed(Message, tag="Departed"):
     """The client's departure has committed."""
 
     detail: str
 
 
-class LeavePostponed(Message):
+class LeavePostponed(Message, tag="LeavePostponed"):
     """The announced departure waits for the commit of the sealed windows, which end with `last_step`."""
 
     last_step: int
@@ -441,7 +458,9 @@ ClientEvent = (
 )
 WindowReply = ActivationRows | ForwardReply | BackwardReply | UnreadableSamples
 PacedReply = ActivationRows | ForwardReply | BackwardReply | ValidationReply
-ClientMessage = Hello | Heartbeat | Join | Pong | UploadOffer | CancelUploads | WindowReply | ClientEvent
+ClientMessage = (
+    Hello | Heartbeat | Join | Pong | UploadOffer | CancelUploads | WindowReply | ClientEvent | UnknownMessage
+)
 ControlRequest = (
     Heartbeat
     | SumKeyRequest
@@ -467,6 +486,7 @@ GatewayMessage = (
     | GradientRows
     | BackwardRequest
     | ControlRequest
+    | UnknownMessage
 )
 
 

@@ -10,9 +10,12 @@ import bisect
 import hashlib
 from collections.abc import Iterable, Sequence
 
+import msgspec
 import numpy as np
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
+from gpsl.protocol.client_messages import WindowSpec
+from gpsl.protocol.fixed_point import GradientFormat
 from gpsl.sampling.draws import Array
 from gpsl.transport.key_agreement import KeyAgreement, MaskingKey
 
@@ -27,6 +30,28 @@ def find_neighbors(participants: Sequence[int], client: int) -> list[int]:
     index = bisect.bisect_left(participants, client)
     offsets = range(-NEIGHBORS_PER_SIDE, NEIGHBORS_PER_SIDE + 1)
     return sorted({participants[(index + offset) % len(participants)] for offset in offsets} - {client})
+
+
+def encode_mask_context(
+    run_id: bytes, spec: WindowSpec, gradient_format: GradientFormat, training_pass: int
+) -> bytes:
+    """Return the bytes from which a window's masks are derived.
+
+    The list of values is fixed for a protocol version. A field that only some clients know would give them
+    other masks, which would not cancel.
+    """
+    numbers = (
+        spec.attempt,
+        spec.window,
+        spec.completed_steps,
+        spec.weights_version,
+        spec.sealed_attempt,
+        training_pass,
+        gradient_format.word_bytes,
+        gradient_format.step_count,
+    )
+    tensors = gradient_format.tensor_sizes, gradient_format.exponents
+    return msgspec.msgpack.encode((run_id, spec.weights_digest, numbers, tensors))
 
 
 class GradientMasker:

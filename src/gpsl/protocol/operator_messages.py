@@ -26,7 +26,7 @@ from gpsl.settings import (
     SettingValue,
     WindowSchedule,
 )
-from gpsl.transport.framing import Message
+from gpsl.transport.framing import Message, UnknownMessage
 
 RunPhase = Literal["starting", "training", "off_hours", "paused", "finished", "stopped"]
 RegistrationPurpose = Literal["add", "renew", "admit"]
@@ -133,7 +133,7 @@ class LeaderStatus(msgspec.Struct):
     speed: Speed | None = None
 
 
-class ReplicaStatus(Message):
+class ReplicaStatus(Message, tag="ReplicaStatus"):
     replica_id: int
     role: str
     """In the reply to `GetStatus`, "leader" means that a majority confirmed it after the request."""
@@ -173,52 +173,52 @@ class ClientStatus(msgspec.Struct):
 # Requests that every replica answers.
 
 
-class GetStatus(Message):
+class GetStatus(Message, tag="GetStatus"):
     pass
 
 
-class WaitForStep(Message):
+class WaitForStep(Message, tag="WaitForStep"):
     """Answered with the status once this replica has applied `step` steps, or the run has ended."""
 
     step: int
 
 
-class OverrideRecovery(Message):
+class OverrideRecovery(Message, tag="OverrideRecovery"):
     pass
 
 
-class ReadLedger(Message):
+class ReadLedger(Message, tag="ReadLedger"):
     first_index: int
 
 
-class ReadBlob(Message):
+class ReadBlob(Message, tag="ReadBlob"):
     digest: bytes
 
 
 # Requests that only the leader answers. A majority first confirms its term, and a change also commits.
 
 
-class ListClients(Message):
+class ListClients(Message, tag="ListClients"):
     pass
 
 
-class ListRuns(Message):
+class ListRuns(Message, tag="ListRuns"):
     pass
 
 
-class ReadLastState(Message):
+class ReadLastState(Message, tag="ReadLastState"):
     """Answered with a `Blob`. A commit may release a listed state before a `ReadBlob` for it arrives."""
 
     run_id: bytes
 
 
-class ChangeReplicas(Message):
+class ChangeReplicas(Message, tag="ChangeReplicas"):
     """Answered with the status at once. Repeat it until the status has a set with this target."""
 
     addresses: list[ReplicaAddress]
 
 
-class StartRun(Message):
+class StartRun(Message, tag="StartRun"):
     run_id: bytes
     settings: RunSettings
     initial_weights: memoryview | None = None
@@ -235,16 +235,16 @@ class RunRequest(Message, kw_only=True):
     request_id: bytes = b""
 
 
-class PauseRun(RunRequest):
+class PauseRun(RunRequest, tag="PauseRun"):
     step: int | None = None
     """Pause after the window that contains this step. None pauses at once."""
 
 
-class ResumeRun(RunRequest):
+class ResumeRun(RunRequest, tag="ResumeRun"):
     pass
 
 
-class ContinueRun(RunRequest):
+class ContinueRun(RunRequest, tag="ContinueRun"):
     """None keeps a value."""
 
     request_id: bytes
@@ -253,16 +253,16 @@ class ContinueRun(RunRequest):
     learning_rate_factor: PositiveFloat | None = None
 
 
-class ChangeSettings(RunRequest):
+class ChangeSettings(RunRequest, tag="ChangeSettings"):
     values: dict[str, SettingValue]
     """By key of the `[cluster]` table."""
 
 
-class StopRun(RunRequest):
+class StopRun(RunRequest, tag="StopRun"):
     pass
 
 
-class RegisterClients(Message):
+class RegisterClients(Message, tag="RegisterClients"):
     certificates: list[tuple[str, int]]
     revokes_others: bool = False
     """Whether the clients' earlier certificates become invalid."""
@@ -271,24 +271,24 @@ class RegisterClients(Message):
     expires_at: datetime | None = None
 
 
-class RevokeClient(Message):
+class RevokeClient(Message, tag="RevokeClient"):
     name: str
     request_id: bytes = b""
 
 
-class DropClients(RunRequest):
+class DropClients(RunRequest, tag="DropClients"):
     names: list[str]
 
 
-class AcceptLoss(RunRequest):
+class AcceptLoss(RunRequest, tag="AcceptLoss"):
     loss: GuardedLoss
 
 
-class AcceptInputs(RunRequest):
+class AcceptInputs(RunRequest, tag="AcceptInputs"):
     names: list[str]
 
 
-class AcceptBuild(RunRequest):
+class AcceptBuild(RunRequest, tag="AcceptBuild"):
     replica_id: int
     build: Build
 
@@ -296,39 +296,39 @@ class AcceptBuild(RunRequest):
 # Replies.
 
 
-class Done(Message):
+class Done(Message, tag="Done"):
     pass
 
 
-class Failed(Message):
+class Failed(Message, tag="Failed"):
     detail: str
 
 
-class NotLeader(Message):
+class NotLeader(Message, tag="NotLeader"):
     pass
 
 
-class ClientList(Message):
+class ClientList(Message, tag="ClientList"):
     clients: list[ClientStatus]
 
 
-class RunList(Message):
+class RunList(Message, tag="RunList"):
     runs: list[PastRun]
     """Oldest first, including the current run."""
 
 
-class LedgerPage(Message):
+class LedgerPage(Message, tag="LedgerPage"):
     entries: list[Entry]
     """Committed entries from `first_index` on, at least one."""
 
 
-class BlobPart(Message):
+class BlobPart(Message, tag="BlobPart"):
     """A leading part of the next `Blob`, or of the `initial_weights` of the next `StartRun`."""
 
     content: memoryview
 
 
-class Blob(Message):
+class Blob(Message, tag="Blob"):
     content: memoryview
     checkpoint: Checkpoint | None = None
     """Set in the reply to `ReadLastState`, whose content the gateway adds."""
@@ -353,8 +353,8 @@ ChangeRequest = (
 ReadRequest = ListClients | ListRuns | ReadLastState | ReadLedger | ReadBlob
 OperatorRequest = GetStatus | WaitForStep | OverrideRecovery | ChangeReplicas | ReadRequest | ChangeRequest
 OperatorReply = Done | Failed | NotLeader | ReplicaStatus | ClientList | RunList | LedgerPage | Blob
-FromOperator = Hello | Heartbeat | BlobPart | OperatorRequest
-ToOperator = Heartbeat | Refusal | RevocationUpdate | BlobPart | OperatorReply
+FromOperator = Hello | Heartbeat | BlobPart | OperatorRequest | UnknownMessage
+ToOperator = Heartbeat | Refusal | RevocationUpdate | BlobPart | OperatorReply | UnknownMessage
 
 
 def split_content(content: memoryview, build_last: Callable[[memoryview], Message]) -> Iterator[Message]:

@@ -9,7 +9,7 @@ import mmap
 import struct
 import sys
 from collections.abc import Iterator
-from typing import Any, Protocol
+from typing import Annotated, Any, Protocol, get_args
 
 import msgspec
 
@@ -28,7 +28,17 @@ DEFAULT_ENCODER: Encoder = msgspec.msgpack.Encoder()
 
 
 class Message(msgspec.Struct, tag=True, array_like=True):
-    """Base class of all messages. The class name is the tag on the wire."""
+    """Base class of all messages. The default tag is the class name; `gpsl.protocol` states each tag."""
+
+
+class UnknownMessage(Message, tag="UnknownMessage"):
+    """A decoder whose union includes this class returns it for each tag that the union lacks."""
+
+    name: str
+
+
+class _TaggedArray(msgspec.Struct, array_like=True):
+    tag: Annotated[str, msgspec.Meta(max_length=64)]
 
 
 class FrameError(Exception):
@@ -54,13 +64,27 @@ def decode_message(decoder: msgspec.msgpack.Decoder[Any], content: bytes | memor
     Only the interpreter's recursion limit bounds their depth, and in Python 3.14 that exceeds 100,000.
     """
     try:
-        message = decoder.decode(content)
+        try:
+            message = decoder.decode(content)
+        except msgspec.ValidationError:
+            if (tag := _find_unknown_tag(get_args(decoder.type), content)) is None:
+                raise
+            _check_unknown_fields(content, 0)
+            return UnknownMessage(tag)
         # MessagePack's array header is 0x90 plus a length of up to 15, and larger for any other length.
         if isinstance(message, Message) and content[0] > 0x91 + len(message.__struct_fields__):
             _check_unknown_fields(content, len(message.__struct_fields__))
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise FrameError(f"malformed frame: {error}") from error
     return message
+
+
+def _find_unknown_tag(message_types: tuple[type[Message], ...], content: bytes | memoryview) -> str | None:
+    """Return the tag of `content` if `message_types` lacks it and includes `UnknownMessage`."""
+    if UnknownMessage not in message_types:
+        return None
+    tag = msgspec.msgpack.decode(content, type=_TaggedArray).tag
+    return None if any(known.__struct_config__.tag == tag for known in message_types) else tag
 
 
 def _check_unknown_fields(content: bytes | memoryview, known_count: int) -> None:

@@ -27,8 +27,9 @@ from gpsl.errors import SAMPLE_LIST_CHANGED, ConfigurationError, DataError, Data
 from gpsl.ledger.chain import LINK_BYTES, ChainError, ChainStore, count_valid_links, read_link
 from gpsl.ledger.commands import Allocation, Withdrawal
 from gpsl.protocol import client_messages as wire
+from gpsl.protocol import error_codes
 from gpsl.protocol.fixed_point import InvalidGradientError, encode_gradient
-from gpsl.protocol.masking import GradientMasker, add_sum_mask
+from gpsl.protocol.masking import GradientMasker, add_sum_mask, encode_mask_context
 from gpsl.transport.key_agreement import MaskingKey
 
 logger = logging.getLogger(__name__)
@@ -173,7 +174,7 @@ class ClientProtocol:
                 if message.unreachable_replica is not None:
                     self._replace_connection(message.unreachable_replica)
             elif isinstance(message, wire.Refusal):
-                if message.detail == wire.SECOND_PROCESS_DETAIL:
+                if message.code == error_codes.SECOND_PROCESS:
                     self._refused_at = self._environment.get_time()
                 self._environment.report_failure(
                     RefusedError(f"replica {replica} refused the client: {message.detail}")
@@ -363,8 +364,8 @@ class ClientProtocol:
         if isinstance(reply, wire.BackwardReply):
             assert self.announcement
             words = encode_gradient(reply.gradient, request.gradient_format)
-            context = msgspec.msgpack.encode(
-                (self.announcement.run_id, job.request.spec, request.gradient_format, request.training_pass)
+            context = encode_mask_context(
+                self.announcement.run_id, job.request.spec, request.gradient_format, request.training_pass
             )
             if request.holds_sum_key:
                 add_sum_mask(words, self._masker.derive_sum_key(request.training_pass, request.window))

@@ -16,9 +16,10 @@ import msgspec
 from gpsl.errors import NON_FINITE_GRADIENT
 from gpsl.ledger.chain import ChainStore
 from gpsl.protocol import client_messages as wire
-from gpsl.protocol import operator_messages
+from gpsl.protocol import error_codes, operator_messages
 from gpsl.protocol.signed_revocations import RevocationSigner
-from gpsl.release import describe_mismatch
+from gpsl.protocol.versions import MIN_PROTOCOL_VERSION, PROTOCOL_VERSION
+from gpsl.release import RELEASE, describe_mismatch
 from gpsl.replica.gateway.chain_feed import ChainFeed
 from gpsl.replica.gateway.pacing import Flow, Pacer, Priority
 from gpsl.replica.gateway.peer import Channel, Peer
@@ -29,6 +30,7 @@ from gpsl.replica.gateway.windows import InvalidReplyError
 from gpsl.replica.messages import gateway_messages as local
 from gpsl.source_code import describe_code_difference
 from gpsl.transport.arena import SharedMemory
+from gpsl.transport.framing import UnknownMessage
 from gpsl.transport.key_agreement import MaskingKey
 from gpsl.transport.tls import Identity
 
@@ -134,6 +136,10 @@ class Gateway:
             if isinstance(message, operator_messages.OperatorRequest):
                 peer.has_sent_request = True
                 self._emit(local.FromOperator(peer.connection_id, peer.identity.name, message))
+            elif isinstance(message, UnknownMessage) and peer.identity.role == "operator":
+                self._refuse_peer(
+                    peer, f"gpsl {RELEASE} has no request {message.name!r}", error_codes.PEER_TOO_NEW
+                )
         elif isinstance(message, wire.Pong) and peer.flow:
             peer.flow.handle_pong(message)
         elif isinstance(message, wire.Join):
@@ -190,7 +196,7 @@ class Gateway:
                     self._send_control_request(session, command)
             case local.CloseSession():
                 if (session := self._sessions.get(command.client)) and command.is_refused:
-                    self._refuse_peer(session, wire.SECOND_PROCESS_DETAIL, is_reported=False)
+                    self._refuse_peer(session, wire.SECOND_PROCESS_DETAIL, error_codes.SECOND_PROCESS)
                 elif session:
                     self._abort_peer(session)
             case local.ObserveClients():
@@ -265,10 +271,12 @@ class Gateway:
     def _handle_hello(self, peer: Peer, message: object) -> None:
         if not isinstance(message, wire.Hello):
             self._refuse_peer(peer, "the first message must be Hello")
-        elif message.protocol_version != wire.PROTOCOL_VERSION:
+        elif not any(map(message.supports_version, range(MIN_PROTOCOL_VERSION, PROTOCOL_VERSION + 1))):
             peer.client = self._find_client(peer.identity)  # The status then names it.
-            versions = wire.PROTOCOL_VERSION, message.protocol_version, message.release
-            self._refuse_peer(peer, describe_mismatch(*versions, f"the {peer.identity.role}"))
+            versions = PROTOCOL_VERSION, message.protocol_version, message.release
+            is_older = message.protocol_version < PROTOCOL_VERSION
+            code = error_codes.PEER_TOO_OLD if is_older else error_codes.PEER_TOO_NEW
+            self._refuse_peer(peer, describe_mismatch(*versions, f"the {peer.identity.role}"), code)
         elif peer.identity.role == "replica":
             self._refuse_peer(peer, "a replica's certificate is not valid on the client port")
         else:
@@ -330,7 +338,7 @@ class Gateway:
         elif not self._is_valid_key(masking_key, join.run_id):  # Its neighbors would fail in its place.
             self._refuse_peer(peer, "the client's masking key is invalid, or not signed by it for this run")
         elif previous and previous.process_id != join.process_id and not previous.is_silent:
-            self._refuse_peer(peer, wire.SECOND_PROCESS_DETAIL, is_reported=False)
+            self._refuse_peer(peer, wire.SECOND_PROCESS_DETAIL, error_codes.SECOND_PROCESS)
             self._emit(local.SessionRefused(client))
         elif previous is not peer:  # Two announcements of one term may both be answered after the second.
             if previous:
@@ -371,10 +379,10 @@ class Gateway:
         else:
             logger.warning("%s %r: %s", peer.identity.role, peer.identity.name, detail)
 
-    def _refuse_peer(self, peer: Peer, detail: str, is_reported: bool = True) -> None:
-        peer.channel.send(wire.Refusal(detail))
+    def _refuse_peer(self, peer: Peer, detail: str, code: str = "") -> None:
+        peer.channel.send(wire.Refusal(detail, code))
         peer.channel.close()
-        self.remove_peer(peer, detail if is_reported else None)
+        self.remove_peer(peer, None if code == error_codes.SECOND_PROCESS else detail)
 
     def _abort_peer(self, peer: Peer) -> None:
         peer.channel.abort()

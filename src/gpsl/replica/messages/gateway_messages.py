@@ -217,7 +217,7 @@ class ChainDamaged(Message):
     detail: str
 
 
-class StartRunFromWeights(StartRun, kw_only=True):
+class StartRunFromWeights(StartRun, kw_only=True, tag="StartRunFromWeights"):
     """A `StartRun` whose `initial_weights` the gateway has collected."""
 
     weights: Blob
