@@ -1,6 +1,7 @@
 """The replicated state of one training run, and its queries. `gpsl.ledger.transitions` changes it."""
 
 import hashlib
+import itertools
 from typing import NamedTuple
 
 import msgspec
@@ -112,6 +113,8 @@ class RunState(msgspec.Struct):
     """A window that starts before this step may have opened before `pause_step` was last set."""
     skipped_window_limit: int = 0
     """One more than the last window of any `SkipBackward`, until a `RestoreBackward`."""
+    inventories: dict[int, list[commands.RecordedInventory]] = {}
+    """By client, for consecutive epochs from `next_epoch_index` on."""
 
     @property
     def first_unsealed_window(self) -> int:
@@ -186,6 +189,24 @@ class RunState(msgspec.Struct):
     def next_epoch_index(self) -> int:
         """The epoch of the next inventory round."""
         return self.epoch.index + (not self.is_epoch_provisional) if self.epoch else 0
+
+    def get_inventory(self, client: int, epoch: int) -> commands.RecordedInventory | None:
+        return next(
+            (item for item in self.inventories.get(client, ()) if item.allocation.epoch == epoch), None
+        )
+
+    def list_future_allocations(self, client: int) -> list[commands.Allocation]:
+        """Return the allocations, without heads, of the later epochs whose rows `client` may upload."""
+        layout = self.initialization.layout if self.initialization else None
+        inventories = itertools.takewhile(
+            lambda item: layout is not None and item.layout == layout, self.inventories.get(client, ())
+        )
+        return [inventory.allocation for inventory in inventories]
+
+    def get_head_candidate_ranks(self, client: int, epoch: int) -> tuple[int, ...]:
+        """Return the ranks of a later `epoch` that its boundary step may use, the likeliest first."""
+        inventory = self.get_inventory(client, epoch)
+        return tuple(rank for _, rank in inventory.head_candidates) if inventory else ()
 
     def list_initial_blobs(self) -> tuple[bytes, ...]:
         """A run with a trial keeps them for its successor. Any other releases them when it is initialized."""

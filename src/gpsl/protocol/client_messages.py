@@ -145,6 +145,10 @@ class Inventory(Message, tag="Inventory"):
     """The largest absolute input value behind `content_probes`."""
     split_summary: Annotated[bytes, Meta(max_length=1024)] = b""
     """See `gpsl.client.validation.split_summary`."""
+    tail_candidates: tuple[Count | None, ...] = ()
+    """The index in this list of each requested tail candidate, or None if the list lacks the sample."""
+    head_candidates: tuple[tuple[Count, Count], ...] = ()
+    """See `gpsl.sampling.boundary.list_head_candidates`."""
 
 
 class ActivationRows(Message, tag="ActivationRows"):
@@ -351,6 +355,10 @@ class InventoryRequest(Message, tag="InventoryRequest"):
     tail_positions: list[int]
     """The positions in `previous_allocation` that are left over for the boundary step."""
     split_context: SplitContext = SplitContext()
+    tail_candidate_count: int = 0
+    """Instead of `tail_positions`, the reply covers this many of the last ranks of `previous_allocation`."""
+    head_candidate_count: int = 0
+    """If not 0, the leader derives `Inventory.excluded` from the reply's candidates, at any later time."""
 
 
 class ForwardRequest(Message, tag="ForwardRequest"):

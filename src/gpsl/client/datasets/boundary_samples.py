@@ -58,7 +58,7 @@ class BorrowedSamples:
         """Return the rows in `loader` of the samples that had the rows `head` in `allocation`."""
         saved, former_count, row_count = self._file.read_value(), allocation.sample_count, loader.row_count
         found_rows: dict[int, int] = {}
-        if saved and (saved.epoch, saved.rows) == (allocation.epoch, head):
+        if saved and saved.epoch == allocation.epoch and set(head) <= set(saved.rows):
             max_rows = MAX_SEARCHED_ROWS + 2 * len(head) * abs(row_count - former_count)
             nearby_rows = iterate_nearby_rows(saved.fingerprints, former_count, row_count, max_rows)
             found_rows = find_samples(saved.fingerprints, loader, nearby_rows)
@@ -82,3 +82,14 @@ def complete_tail_rows(tail: list[int], found_rows: dict[int, int], row_count: i
     """
     rows = dict.fromkeys([*found_rows.values(), *(row for row in tail if row not in found_rows), *tail])
     return [row for row in list(rows)[: len(tail)] if row < row_count]
+
+
+def map_tail_rows(tail: list[int], found_rows: dict[int, int], row_count: int) -> list[int | None]:
+    """Like `complete_tail_rows`, but return a distinct row, or None, for each row of `tail` in order."""
+    taken_rows = set(found_rows.values())
+    free_rows = (row for row in tail if row in found_rows and row not in taken_rows)
+    rows = (
+        found_rows[row] if row in found_rows else next(free_rows) if row in taken_rows else row
+        for row in tail
+    )
+    return [row if row < row_count else None for row in rows]

@@ -4,7 +4,7 @@ import itertools
 
 import numpy as np
 
-from gpsl.client.datasets.boundary_samples import BorrowedSamples, complete_tail_rows
+from gpsl.client.datasets.boundary_samples import BorrowedSamples, complete_tail_rows, map_tail_rows
 from gpsl.client.datasets.content_probes import probe_content, probe_recurring_magnitude
 from gpsl.client.datasets.open_epochs import EpochData, OpenEpochs
 from gpsl.client.datasets.row_reader import RowReader
@@ -21,6 +21,7 @@ from gpsl.errors import DataError
 from gpsl.ledger.commands import Allocation
 from gpsl.model.loading import convert_task_errors
 from gpsl.protocol import client_messages as wire
+from gpsl.sampling.boundary import list_head_candidates, list_tail_candidates
 from gpsl.sampling.draws import Array
 from gpsl.sampling.permutation import (
     find_head_ranks,
@@ -33,6 +34,8 @@ class InventoryTaker:
         self._epochs, self._source, self._borrowed_samples = epochs, epochs.source, borrowed_samples
         self._request_id: int | None = None
         self._list_digest = b""
+        self._found_rows: dict[int, int] | None = None
+        """The rows of the last request's tail candidates. Their search may outlast its connection."""
         self._recurring_magnitudes: dict[tuple[bytes, bytes, float], float] = {}
         """The latest result of `probe_recurring_magnitude`, by list digest, probes and their magnitude."""
 
@@ -43,10 +46,17 @@ class InventoryTaker:
             self._source.engine.training,
             request.previous_allocation,
         )
+        seed, client = training.get_order_seed(), self._source.client_index
         previous, previous_tail, tail = None, list[int](), list[int]()
         if previous_allocation and previous_allocation.epoch != request.epoch and request.tail_positions:
             previous = epochs.open_allocation(previous_allocation)
             previous_tail = self._read_tail(previous, np.array(request.tail_positions), next_window)
+        elif previous_allocation and request.tail_candidate_count:
+            previous = epochs.open_allocation(previous_allocation)
+            previous_tail = list_tail_candidates(
+                previous_allocation.sample_count, seed, previous.epoch, client, request.tail_candidate_count
+            )
+            self._record_tail_fingerprints(previous, previous_tail)
         # A slow load can outlast its connection, and the request is then repeated.
         is_repeated = request.request_id == self._request_id and request.epoch in epochs.data_by_epoch
         data = epochs.data_by_epoch[request.epoch] if is_repeated else epochs.load_epoch(request.epoch)
@@ -58,8 +68,11 @@ class InventoryTaker:
         if is_empty and previous_count >= MIN_ROWS_FOR_OUTAGE:
             epochs.discard_epoch(request.epoch)
             raise DataError(f"its dataset is empty, but had {previous_count} samples")
-        self._request_id = request.request_id
-        if previous:
+        self._request_id, self._found_rows = request.request_id, self._found_rows if is_repeated else None
+        tail_candidates: list[int | None] = []
+        if previous and request.tail_candidate_count:
+            tail_candidates = self._map_tail_candidates(previous_tail, previous, data)
+        elif previous:
             tail = self._find_tail_samples(previous_tail, previous, data)
         samples = data.current_list
         samples.save(epochs.lists_directory)
@@ -82,7 +95,18 @@ class InventoryTaker:
             listing = data.split_listings.pop(samples.digest, None) or epochs.splits.list_split(data.dataset)
             data.split_summary = epochs.splits.record_inventory(listing, request.epoch, request.split_context)
             self._list_digest = samples.digest
-        seed, client = training.get_order_seed(), self._source.client_index
+        is_moved = set(tail) != {index for index in previous_tail if index < samples.sample_count}
+        if tail_candidates:
+            is_moved = any(
+                new not in (old, None) for old, new in zip(previous_tail, tail_candidates, strict=True)
+            )
+        head_candidates = list_head_candidates(
+            samples.sample_count, seed, request.epoch, client, request.head_candidate_count, tail_candidates
+        )
+        if head_candidates and request.epoch >= training.epochs and samples.ids is None:
+            self._borrowed_samples.save_fingerprints(
+                request.epoch, [index for index, _ in head_candidates], epochs.select_epoch(data).loader
+            )
         return wire.Inventory(
             request.request_id,
             samples.sample_count,
@@ -93,9 +117,11 @@ class InventoryTaker:
             data.content_probes,
             input_magnitude,
             data.label_magnitude,
-            samples.ids is None and set(tail) != {i for i in previous_tail if i < samples.sample_count},
+            samples.ids is None and is_moved,
             probe_magnitude,
-            split_summary=data.split_summary,
+            data.split_summary,
+            tuple(tail_candidates),
+            head_candidates,
         )
 
     def save_borrowed_samples(self, allocation: Allocation) -> None:
@@ -111,11 +137,14 @@ class InventoryTaker:
         """Read the boundary step's part of `data` before the next epoch loads. Return its indices."""
         assert data.allocation
         tail: list[int] = data.order[positions].tolist()
+        self._record_tail_fingerprints(data, tail)
+        preload_tail(self._epochs, data.allocation, positions, window)
+        return tail
+
+    def _record_tail_fingerprints(self, data: EpochData, tail: list[int]) -> None:
         if tuple(tail) not in data.tail_fingerprints and data.committed_list.ids is None:
             loader = self._epochs.select_epoch(data).loader
             data.tail_fingerprints[tuple(tail)] = compute_fingerprints(loader, tail)
-        preload_tail(self._epochs, data.allocation, positions, window)
-        return tail
 
     def _find_borrowed_samples(self, allocation: Allocation, head: list[int], data: EpochData) -> list[int]:
         """Return the indices in `data` of the head of `allocation`, whose dataset may be gone."""
@@ -134,22 +163,38 @@ class InventoryTaker:
 
     def _find_tail_samples(self, tail: list[int], previous: EpochData, data: EpochData) -> list[int]:
         """Return the indices in `data` of the samples `tail` of `previous`. `data` stays selected."""
-        source, samples, training = self._source, data.current_list, self._source.engine.training
-        if samples.ids is not None or previous.committed_list.ids is not None:
-            return previous.committed_list.translate_indices(tail, samples)
+        if data.current_list.ids is not None or previous.committed_list.ids is not None:
+            return previous.committed_list.translate_indices(tail, data.current_list)
         if data.found_samples is None:
-            order = iterate_head_candidates(
-                samples.sample_count, training.get_order_seed(), data.epoch, source.client_index
-            )
-            # The tail and the head have `batch_size` samples together. As many more may be unreadable.
-            candidates = list(itertools.islice(order, 2 * training.batch_size))
-            found_rows = find_samples(previous.tail_fingerprints[tuple(tail)], data.loader, candidates)
-            if not found_rows and source.has_random_order(data.epoch):  # A transform may depend on the epoch.
-                with convert_task_errors("load_dataset"):
-                    reader = RowReader(source.load_in_previous_order(data.epoch), source.engine)
-                fingerprints = compute_fingerprints(reader, tail)
-                loader = self._epochs.select_epoch(data).loader  # It may shuffle the data in place again.
-                found_rows = find_samples(previous.tail_fingerprints[tuple(tail)], loader, candidates)
-                found_rows = found_rows or find_samples(fingerprints, loader, candidates)
+            found_rows = self._search_tail_rows(tail, previous, data)
             data.found_samples = complete_tail_rows(tail, found_rows, data.loader.row_count)
         return data.found_samples
+
+    def _map_tail_candidates(self, tail: list[int], previous: EpochData, data: EpochData) -> list[int | None]:
+        """Return the index in `data` of each sample `tail` of `previous`, or None if `data` lacks it."""
+        former_ids, samples = previous.committed_list.ids, data.current_list
+        if former_ids is not None and samples.ids is not None:
+            indices = {samples.ids[i]: i for i in previous.committed_list.translate_indices(tail, samples)}
+            return [indices.get(former_ids[index]) for index in tail]
+        has_no_ids = former_ids is None and samples.ids is None
+        if self._found_rows is None:
+            self._found_rows = self._search_tail_rows(tail, previous, data) if has_no_ids else {}
+        return map_tail_rows(tail, self._found_rows, samples.sample_count)
+
+    def _search_tail_rows(self, tail: list[int], previous: EpochData, data: EpochData) -> dict[int, int]:
+        """Map those rows `tail` of `previous` that are head candidates of `data` to their rows in it."""
+        source, training = self._source, self._source.engine.training
+        order = iterate_head_candidates(
+            data.current_list.sample_count, training.get_order_seed(), data.epoch, source.client_index
+        )
+        # The tail and the head have `batch_size` samples together. As many more may be unreadable.
+        candidates = list(itertools.islice(order, 2 * training.batch_size))
+        found_rows = find_samples(previous.tail_fingerprints[tuple(tail)], data.loader, candidates)
+        if not found_rows and source.has_random_order(data.epoch):  # A transform may depend on the epoch.
+            with convert_task_errors("load_dataset"):
+                reader = RowReader(source.load_in_previous_order(data.epoch), source.engine)
+            fingerprints = compute_fingerprints(reader, tail)
+            loader = self._epochs.select_epoch(data).loader  # It may shuffle the data in place again.
+            found_rows = find_samples(previous.tail_fingerprints[tuple(tail)], loader, candidates)
+            found_rows = found_rows or find_samples(fingerprints, loader, candidates)
+        return found_rows

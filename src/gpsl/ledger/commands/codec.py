@@ -18,6 +18,7 @@ from gpsl.ledger.commands.epochs import (
     DrawBlock,
     OpenEpoch,
     RecordHoldings,
+    RecordInventory,
     ReopenEpoch,
     VoidOpening,
 )
@@ -62,6 +63,7 @@ Command = (
     | RevokeClient
     | StartRun
     | InitializeRun
+    | RecordInventory
     | RecordHoldings
     | OpenEpoch
     | ReopenEpoch

@@ -5,6 +5,7 @@ import itertools
 import msgspec
 
 from gpsl.ledger.commands.base import BaseCommand
+from gpsl.ledger.layout import Layout
 
 
 class Allocation(msgspec.Struct, frozen=True, array_like=True):
@@ -29,6 +30,11 @@ class Allocation(msgspec.Struct, frozen=True, array_like=True):
     """Whether samples without ids have other indices than in the client's previous allocation."""
     probe_magnitude: float | None = None
     """The largest input behind `content_probes`. None in the allocations of 0.4.0 and earlier."""
+    head_ranks: tuple[int, ...] = ()
+    """The rank of each head position; see `gpsl.sampling.ranks`. Empty if the leader did not know them."""
+
+    def remove_limits(self) -> "Allocation":
+        return msgspec.structs.replace(self, max_input_magnitude=None, max_label_magnitude=None)
 
     def keeps_indices(self, previous: "Allocation") -> bool:
         return self.digest == previous.digest and not self.is_reordered
@@ -36,6 +42,30 @@ class Allocation(msgspec.Struct, frozen=True, array_like=True):
 
 def get_sample_counts(allocations: list[Allocation | None]) -> dict[int, int]:
     return {client: allocation.sample_count for client, allocation in enumerate(allocations) if allocation}
+
+
+class RecordedInventory(msgspec.Struct, frozen=True, array_like=True):
+    """A client's inventory of a later epoch, from which a leader can open that epoch without the client."""
+
+    allocation: Allocation
+    """It has no head. Its limits apply to the rows that the client uploads before the epoch opens."""
+    layout: Layout | None
+    input_magnitude: float
+    label_magnitude: float
+    tail_candidates: tuple[int | None, ...]
+    """For each of the previous epoch's last ranks, backwards, its sample's index in this list, if any."""
+    head_candidates: tuple[tuple[int, int], ...]
+    """The index and the rank of each sample at the start of the head order."""
+    unreadable_indices: tuple[int, ...] = ()
+    """The head candidates that a boundary step has found unreadable."""
+
+
+class RecordInventory(BaseCommand, frozen=True, tag="RecordInventory"):
+    """Adds or replaces one inventory of a client. Only an `OpenEpoch` makes the client a member."""
+
+    client: int
+    inventory: RecordedInventory
+    split_summary: bytes = b""
 
 
 class RecordHoldings(BaseCommand, frozen=True, tag="RecordHoldings"):
@@ -76,6 +106,8 @@ class VoidOpening(BaseCommand, frozen=True, tag="VoidOpening"):
 
     client: int
     detail: str
+    indices: tuple[int, ...] = ()
+    """Those of the unreadable samples, for the client's `RecordedInventory`."""
 
 
 class DrawBlock(BaseCommand, frozen=True, tag="DrawBlock"):

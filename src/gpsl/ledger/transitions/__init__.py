@@ -6,7 +6,16 @@ attempts were discarded.
 
 from gpsl.ledger import commands
 from gpsl.ledger.run_state import Effects, RunState
-from gpsl.ledger.transitions import checkpoints, control, epochs, legacy, membership, progress, seals
+from gpsl.ledger.transitions import (
+    checkpoints,
+    control,
+    epochs,
+    inventories,
+    legacy,
+    membership,
+    progress,
+    seals,
+)
 
 
 def apply_run_command(run: RunState, command: commands.Command, payload: bytes) -> Effects:
@@ -18,6 +27,8 @@ def apply_run_command(run: RunState, command: commands.Command, payload: bytes) 
             return progress.commit_window(run, command, payload)
         case commands.RescaleGradients():
             run.gradient_exponents = command.exponents
+        case commands.RecordInventory():
+            inventories.record_inventory(run, command)
         case commands.RecordHoldings():
             epochs.update_holdings(run, command.sample_counts)
         case commands.OpenEpoch():
@@ -26,6 +37,7 @@ def apply_run_command(run: RunState, command: commands.Command, payload: bytes) 
             epochs.reopen_epoch(run, command)
         case commands.VoidOpening():
             epochs.void_opening(run)
+            inventories.record_unreadable_head(run, command)
         case commands.DrawBlock():
             epochs.append_block(run, command)
         case commands.SealWindow():

@@ -4,6 +4,7 @@ import msgspec
 
 from gpsl.ledger import commands
 from gpsl.ledger.run_state import RunState
+from gpsl.ledger.transitions.inventories import discard_inventories
 from gpsl.settings import RateChange
 
 
@@ -19,6 +20,8 @@ def stop_run(run: RunState) -> None:
 
 
 def continue_run(run: RunState, command: commands.ContinueRun) -> None:
+    # A run may have finished months ago, and the epoch after its last one is listed without checks.
+    discard_inventories(run, 0 if run.is_finished else run.settings.training.epochs)
     if run.is_finished and run.latest_checkpoint not in run.checkpoints:
         run.checkpoints.append(run.latest_checkpoint)
     _begin_rate_change(run)

@@ -7,6 +7,7 @@ from gpsl.ledger.commands import Allocation, get_sample_counts
 from gpsl.ledger.epoch import Epoch
 from gpsl.ledger.run_state import RunState
 from gpsl.ledger.transitions.control import extend_horizon
+from gpsl.ledger.transitions.inventories import consume_inventories
 from gpsl.sampling.draws import SLOT_DTYPE
 
 
@@ -56,6 +57,7 @@ def begin_pending_epoch(run: RunState) -> None:
         run.provisional_epoch_index = run.opening.epoch
     _set_epoch(run, run.opening.epoch, run.opening.allocations)
     _end_departures(run, run.opening.allocations)
+    consume_inventories(run)
     run.opening = None
 
 

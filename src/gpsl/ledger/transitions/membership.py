@@ -19,6 +19,7 @@ def depart_clients(run: RunState, command: commands.DepartClients) -> None:
         run.departures[departure.client] = departure
         run.deferrals.pop(departure.client, None)
         run.leaving_clients.discard(departure.client)
+        run.inventories.pop(departure.client, None)
         if departure.sample_count is not None:
             update_holdings(run, {departure.client: departure.sample_count})
         _remove_client(run, departure.client, command.withdrawal)
@@ -71,9 +72,12 @@ def accept_inputs(run: RunState, clients: list[int]) -> None:
     for allocations in (epoch.allocations for epoch in (run.epoch, run.opening) if epoch):
         for client in clients:
             if client < len(allocations) and (allocation := allocations[client]):
-                allocations[client] = msgspec.structs.replace(
-                    allocation, max_input_magnitude=None, max_label_magnitude=None
-                )
+                allocations[client] = allocation.remove_limits()
+    for client in run.inventories.keys() & clients:
+        run.inventories[client] = [
+            msgspec.structs.replace(inventory, allocation=inventory.allocation.remove_limits())
+            for inventory in run.inventories[client]
+        ]
 
 
 def admit_client(run: RunState, command: commands.AdmitClient) -> None:
