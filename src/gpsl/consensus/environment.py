@@ -51,6 +51,10 @@ class Limits:
     """A blob of at least this size is hashed and written while it arrives, in batches of this size."""
     scrub_interval: float = 25.0
     """Election timeouts between the verifications of consecutive batches of old log records."""
+    blob_verification_interval: float = 10.0
+    """Election timeouts between the verifications of the blobs that the start has not read."""
+    max_unapplied_entries: int = 4096
+    """An application that lags further behind the commit index is replaying the log, and is not ready."""
 
 
 class Clock:

@@ -51,7 +51,7 @@ from gpsl.consensus.raft.node import Raft
 from gpsl.consensus.recovery.content_check import ContentCheck
 from gpsl.consensus.recovery.poll import DIVERGENCE_PROBLEM
 from gpsl.consensus.recovery.repair import RepairServer
-from gpsl.consensus.recovery.stored_state import StoredState
+from gpsl.consensus.recovery.stored_state import BACKUP_ADVICE, StoredState
 from gpsl.consensus.replica_set import ReplicaSet
 from gpsl.errors import GpslError
 from gpsl.storage.files import FileSystem, StorageError
@@ -104,6 +104,7 @@ class Replica:
         )
         self._maintenance_timer = PeriodicTimer(self.clock, MAINTENANCE_INTERVAL)
         self._scrub_timer = PeriodicTimer(self.clock, limits.scrub_interval)
+        self._blob_timer = PeriodicTimer(self.clock, limits.blob_verification_interval)
         self._complete_log_time = self._writable_time = 0.0
         self._log_requests: dict[int, int] = {}
         self._is_repair_requested = False
@@ -131,6 +132,8 @@ class Replica:
             self._run_maintenance()
         if self._scrub_timer.poll_expiry():
             self.log.scrub_batch()
+        if self._blob_timer.poll_expiry():
+            self.log.blobs.verify_next_blob()
 
     def watch_application(self, cpu_time: float, elapsed_s: float) -> bool:
         """Return whether to kill the application's process. Call this several times a second.
@@ -299,10 +302,16 @@ class Replica:
         silence_problem = self._watchdog.describe_problem()
         if silence_problem and silence_problem != self.raft.application_problem:
             logger.error("%s", silence_problem)
-        self.raft.application_problem = silence_problem or self._health.problem
+        self.raft.application_problem = silence_problem or self._health.problem or self._describe_replay()
         self.raft.is_application_ready = (
             self._health.is_ready and not self.raft.application_problem and self._is_health_current()
         )
+
+    def _describe_replay(self) -> str:
+        """A replaying replica campaigns late. If only its log can win, it then transfers its leadership."""
+        applied_index = self._health.applied_index
+        min_index = self.log.commit_index - self.log.limits.max_unapplied_entries
+        return "" if applied_index is None or applied_index >= min_index else "it is still replaying the log"
 
     def _is_health_current(self) -> bool:
         """A replica that a change adds must have applied that change, and so every entry before it."""
@@ -325,6 +334,8 @@ class Replica:
             return self.raft.recovery.describe_problem()
         if self.log.corruption is not None:
             return f"{self.log.corruption}; requesting it from the other replicas"
+        if self.log.blobs.missing and not self._outboxes:
+            return f"blob {next(iter(self.log.blobs.missing)).hex()} is corrupt or missing; {BACKUP_ADVICE}"
         if self.log.blobs.missing:
             return "fetching model states from the other replicas, to catch up or to replace corrupt copies"
         if self._write_stall.duration >= WRITE_STALL_TIMEOUT:

@@ -239,7 +239,9 @@ class Node:
         if self.process is not None or self.is_retired:
             return
         try:
-            state = load_stored_state(self.file_system, self.replica_id, self.bundle_replicas)
+            state = load_stored_state(
+                self.file_system, self.replica_id, self.bundle_replicas, self.cluster.limits
+            )
         except SimulatedCrash:
             self.crash_and_restart()
             return

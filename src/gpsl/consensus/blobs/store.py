@@ -49,6 +49,7 @@ class BlobStore:
         self.reference_counts = state.committed.reference_counts
         self._unstable_counts: Counter[bytes] = Counter()
         self._durable_sizes = state.blob_sizes
+        self._unverified_blobs = state.unverified_blobs
         self._packs = PackPool(state, limits)
         self._stage_bytes = limits.stage_bytes
         self._staged_numbers = itertools.count()
@@ -81,6 +82,12 @@ class BlobStore:
                 self._pending_reads.append(digest)
                 on_done = partial(self._finish_retry, digest)
                 self._disk.submit(digest, partial(verify_blob, self._file_system, digest), on_done, on_done)
+
+    def verify_next_blob(self) -> None:
+        """Read the newest blob that the start has skipped, unless another read is pending."""
+        while self._unverified_blobs and not self._pending_reads:
+            if self._is_needed(digest := self._unverified_blobs.pop()):
+                self.read_blob(digest, lambda _: None)
 
     def stage_chunks(self, chunks: Sequence[Buffer], staged: StagedBlob | None) -> StagedBlob:
         """Start to hash and write the beginning of a blob, or the chunks appended since the last call."""

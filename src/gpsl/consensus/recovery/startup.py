@@ -67,6 +67,7 @@ class Startup:
         self._application = application
         self._start_replica = start_replica
         self._disk = disk
+        self._limits = limits
         self._server = RepairServer(file_system, self._disk, network, limits)
         self._clock = Clock()
         self._retry_timer = PeriodicTimer(self._clock, MAINTENANCE_INTERVAL)
@@ -142,7 +143,9 @@ class Startup:
     def _load_after(self, change_log: Callable[[], object]) -> None:
         self._is_loading = True
         self._disk.submit("log", change_log, on_corruption=lambda _: None)  # The load finds it again.
-        job = partial(load_stored_state, self._file_system, self._replica_id, self._bundle_replicas)
+        job = partial(
+            load_stored_state, self._file_system, self._replica_id, self._bundle_replicas, self._limits
+        )
         self._disk.submit("log", job, self._finish_load, self._finish_load)
 
     def _finish_load(self, outcome: StoredState | LogGap | StorageError) -> None:

@@ -1,8 +1,10 @@
 """Reads and verifies a replica's directory at start.
 
 With peers, which can repair old records later, the time is independent of the log's length.
+Older large blobs are not read. The running replica verifies them in the background, and so does every reader.
 """
 
+import contextlib
 import errno
 import logging
 import zlib
@@ -11,6 +13,7 @@ from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from itertools import chain
 
+from gpsl.consensus.environment import Limits
 from gpsl.consensus.interface import Entry, TermId
 from gpsl.consensus.log_segments import (
     MAX_INDEX,
@@ -26,14 +29,24 @@ from gpsl.consensus.log_segments import (
 from gpsl.consensus.messages import PayloadChecksums
 from gpsl.consensus.metadata import LogSummary, Vote, load_metadata, read_metadata
 from gpsl.consensus.replica_set import ReplicaSet, select_latest_set
-from gpsl.storage.blobs import BLOB_DIRECTORY, BlobError, UnreadableBlobError, list_blobs, verify_blob
+from gpsl.storage.blobs import (
+    BLOB_DIRECTORY,
+    BlobError,
+    UnreadableBlobError,
+    get_blob_path,
+    list_blobs,
+    verify_blob,
+)
 from gpsl.storage.files import FileSystem, StorageError
 from gpsl.storage.packs import list_packs
 from gpsl.storage.staged_blob import delete_staged_blobs
 
 logger = logging.getLogger(__name__)
 
-_BACKUP_ADVICE = "no other replica exists, so restore the directory from a backup"
+VERIFIED_LARGE_BLOB_COUNT = 2
+"""The start reads this many of the newest large blobs: the last commit's state and weights."""
+_DEFAULT_LIMITS = Limits()
+BACKUP_ADVICE = "no other replica exists, so restore the directory from a backup"
 
 
 @dataclass
@@ -46,7 +59,9 @@ class StoredState:
     """The bundle's set, unless `committed` has a later one."""
     uncommitted_entries: list[Entry]
     blob_sizes: dict[bytes, int]
-    """The referenced blobs that passed verification."""
+    """The referenced blobs that passed verification, and `unverified_blobs`."""
+    unverified_blobs: list[bytes]
+    """The committed blobs whose files exist but were not read, oldest first."""
     blob_locations: dict[bytes, int]
     """The pack number of each of those blobs that has no valid file of its own."""
     blob_errors: dict[bytes, BlobError]
@@ -94,7 +109,7 @@ def apply_references(reference_counts: dict[bytes, int], entry: Entry) -> None:
 
 
 def load_stored_state(
-    file_system: FileSystem, replica_id: int, bundle_replicas: ReplicaSet
+    file_system: FileSystem, replica_id: int, bundle_replicas: ReplicaSet, limits: Limits = _DEFAULT_LIMITS
 ) -> StoredState | LogGap:
     """Return the valid part of the directory's content, made durable, or a gap for the peers to fill.
 
@@ -122,23 +137,27 @@ def load_stored_state(
     if corruption is not None and not has_peers:
         if corruption.read_error:
             raise OSError(errno.EIO, str(corruption))
-        raise StorageError(f"{corruption}; {_BACKUP_ADVICE}")
+        raise StorageError(f"{corruption}; {BACKUP_ADVICE}")
     if gap is not None:
         if has_peers or gap.unreadable_term is not None:
             return gap
         if gap.commit_index >= next_index:
-            raise StorageError(f"{gap.error}; {_BACKUP_ADVICE}")
+            raise StorageError(f"{gap.error}; {BACKUP_ADVICE}")
     log_writer = LogWriter(file_system)
     if path := log_writer.truncate(next_index):
         logger.warning(
             "log record %d in %s is torn or corrupt; discarded the log from there on", next_index, path
         )
 
-    sizes: dict[bytes, int] = {}
+    added_blobs = [digest for entry in entries for digest in entry.added_blobs]
+    committed_blobs = (digest for digest in committed.reference_counts if digest not in added_blobs)
+    sizes = _measure_old_large_blobs(file_system, committed_blobs, limits.stage_bytes)
+    unverified_blobs = list(sizes)
     locations: dict[bytes, int] = {}
     blob_errors: dict[bytes, BlobError] = {}
-    added_blobs = (digest for entry in entries for digest in entry.added_blobs)
     for digest in dict.fromkeys([*committed.reference_counts, *added_blobs]):
+        if digest in sizes:
+            continue
         try:
             pack_number, sizes[digest] = verify_blob(file_system, digest)
             if pack_number is not None:
@@ -147,7 +166,7 @@ def load_stored_state(
             blob_errors[digest] = blob_error
     for error in filter(None, map(blob_errors.get, committed.reference_counts)):
         if not has_peers and not isinstance(error, UnreadableBlobError):
-            raise BlobError(f"{error}; {_BACKUP_ADVICE}")
+            raise BlobError(f"{error}; {BACKUP_ADVICE}")
         logger.error("%s; it will be fetched from the other replicas", error)
     for position, entry in enumerate(entries):
         errors = list(filter(None, map(blob_errors.get, entry.added_blobs)))
@@ -169,6 +188,7 @@ def load_stored_state(
         committed_replicas,
         entries,
         sizes,
+        unverified_blobs,
         locations,
         blob_errors,
         blob_files,
@@ -206,6 +226,21 @@ def compute_log_checksum(file_system: FileSystem, last_index: int, last_term: in
     except (CorruptLogError, OSError):
         return None
     return checksum if term_id == (last_term, 0) else None
+
+
+def _measure_old_large_blobs(
+    file_system: FileSystem, digests: Iterable[bytes], stage_bytes: int
+) -> dict[bytes, int]:
+    """Return the size of each blob file of at least `stage_bytes`, except for the last ones in `digests`.
+
+    Such a file got its name only when it was verified and durable, so no crash can have torn it.
+    """
+    sizes = []
+    for digest in digests:
+        with contextlib.suppress(OSError):
+            if (size := file_system.get_size(get_blob_path(digest))) >= stage_bytes:
+                sizes.append((digest, size))
+    return dict(sizes[:-VERIFIED_LARGE_BLOB_COUNT])
 
 
 def _compute_payload_checksums(file_system: FileSystem, committed: LogSummary) -> PayloadChecksums | None:
