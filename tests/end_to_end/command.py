@@ -37,7 +37,7 @@ def find_processes(environment_entry):
 
 
 class Simulation:
-    def __init__(self, directory, faults=(), **tables):
+    def __init__(self, directory, faults=(), off_periods=(), **tables):
         """`faults` holds tuples of at_step, action, target and optionally duration_s."""
         defaults = {
             "training": {"task": TASK_NAME, "batch_size": BATCH_SIZE, "window_steps": 2, "pipeline_depth": 2},
@@ -49,6 +49,7 @@ class Simulation:
         ]
         keys = ("at_step", "action", "target", "duration_s")
         sections += [("[[faults]]", dict(zip(keys, fault, strict=False))) for fault in faults]
+        sections += [("[[off_periods]]", table) for table in off_periods]
         self.workload_path, self.output_directory = directory / "workload.toml", directory / "output"
         self.workload_path.write_text(
             "".join(

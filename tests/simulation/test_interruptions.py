@@ -22,7 +22,9 @@ list(parallel.map_jobs(lambda _: (print(flush=True), time.sleep(60)), range(2), 
 
 @pytest.mark.parametrize("pause_step", [20, None])
 def test_departure_fires_after_a_resume_unless_the_run_went_on(pause_step):
-    workload = Mock(faults=[Mock(at_step=20, action="depart", duration_s=1.0, targets_replicas=False)])
+    workload = Mock(
+        off_periods=(), faults=[Mock(at_step=20, action="depart", duration_s=1.0, targets_replicas=False)]
+    )
     injector = FaultInjector(workload, Mock(sample_counts=[5]), Mock())
     asyncio.run(injector.start_clients(20, pause_step))
     assert injector.get_pause_step() == pause_step
@@ -42,7 +44,7 @@ def test_full_disk_ends_the_wait_for_a_leader(monkeypatch):
     simulation.display, simulation.has_observed_step, operator = Mock(), False, AsyncMock()
     operator.get_leader_status.side_effect = [None] * 3
     operator.get_statuses.return_value = {0: Mock(problem="cannot write: No space left on device")}
-    injector = Mock(recoveries=set(), has_permanent_replica_fault=False)
+    injector = Mock(recoveries=set(), has_permanent_replica_fault=False, get_timetable_cycle_end=float)
     with pytest.raises(GpslError, match="No space left"):
         asyncio.run(simulation._wait_until_finished(Mock(operator=operator), injector, Mock()))
 
@@ -75,7 +77,9 @@ def test_full_disks_without_a_writing_majority_end_the_wait_for_a_commit(
         for index in range(replica_count)
     } | other_statuses
     firing = Mock(result=Mock(return_value=None))
-    waiting = simulation._wait_until_finished(Mock(operator=operator), Mock(recoveries=set()), firing)
+    waiting = simulation._wait_until_finished(
+        Mock(operator=operator), Mock(recoveries=set(), get_timetable_cycle_end=float), firing
+    )
     if is_blocked:
         with pytest.raises(GpslError, match="No space left"):
             asyncio.run(waiting)

@@ -38,6 +38,7 @@ def test_selectors():
     assert population.select_clients("smallest:2") == [0, 1]
     assert population.select_clients("largest:2") == [2, 4]
     assert population.select_clients("largest:0") == []
+    assert population.select_clients("modulo:1/3") == [1, 4]
     assert population.select_clients([4, 1, 4]) == [1, 4]
     assert population.select_clients("dominant_class:13") == [1]
 

@@ -1,4 +1,4 @@
-"""Fires a workload's `[[faults]]` on a running `LocalCluster`.
+"""Fires a workload's `[[faults]]` and `[[off_periods]]` on a running `LocalCluster`.
 
 Replica and client failures strike at full load. For `depart` and `join`, the run is paused at the fault's
 step until the change has committed, so that a membership event has the same step in every run.
@@ -7,8 +7,10 @@ step until the change has committed, so that a membership event has the same ste
 import asyncio
 import contextlib
 import logging
+import math
 import shutil
 import signal
+import time
 from collections import Counter
 from collections.abc import Awaitable, Callable, Iterator
 from pathlib import Path
@@ -20,6 +22,7 @@ from gpsl.errors import ConfigurationError
 from gpsl.protocol import operator_messages as api
 from gpsl.simulation.cluster import LocalCluster
 from gpsl.simulation.population import Population
+from gpsl.simulation.timetable import Timetable
 from gpsl.simulation.workload import Fault, Workload
 
 logger = logging.getLogger(__name__)
@@ -50,7 +53,32 @@ class FaultInjector:
             for client in self._clients[index]
         }
         self._active = {kind: Counter[int]() for kind in ("kill", "pause", "partition")}
-        self._stopped_clients = Counter(self.absent_clients)
+        self._timetable = Timetable(workload.off_periods, population)
+        self._timetable_origin = time.monotonic()
+        self.off_clients = self._timetable.get_off_clients(0)
+        """The clients that are in an off period."""
+        self._stopped_clients = Counter([*self.absent_clients, *self.off_clients])
+
+    async def follow_timetable(self) -> None:
+        """Stop and restart the clients for their off periods, whose times count from this call."""
+        self._timetable_origin, time_s = time.monotonic(), 0.0
+        while math.isfinite(time_s := self._timetable.get_next_change(time_s)):
+            await asyncio.sleep(self._timetable_origin + time_s - time.monotonic())
+            previous, self.off_clients = self.off_clients, self._timetable.get_off_clients(time_s)
+            stopping, returning = sorted(self.off_clients - previous), sorted(previous - self.off_clients)
+            logger.info(
+                "%g s: off periods stop %d clients and restart %d", time_s, len(stopping), len(returning)
+            )
+            running = [client for client in stopping if not self._stopped_clients[client]]
+            self._stopped_clients.update(stopping)
+            await self._cluster.act_on_clients(
+                "kill", running
+            )  # First, so that adjacent shifts never overlap.
+            await self._restart_clients(returning)
+
+    def get_timetable_cycle_end(self, since: float) -> float:
+        """Return the monotonic time from which the off periods only repeat what they did after `since`."""
+        return self._timetable_origin + self._timetable.get_cycle_end(since - self._timetable_origin)
 
     def get_pause_step(self) -> int | None:
         """Return the step of the next membership fault."""
@@ -63,7 +91,7 @@ class FaultInjector:
 
         A membership fault is past only once the run's `pause_step` has moved beyond it.
         """
-        self._cluster.act_on_clients("start", set(range(self._client_count)) - self.absent_clients)
+        self._cluster.act_on_clients("start", set(range(self._client_count)) - set(+self._stopped_clients))
         for index, fault in list(self._faults.items()):
             is_pending = pause_step is not None and fault.at_step >= pause_step
             if fault.at_step <= committed_steps and not (is_pending and fault.action in MEMBERSHIP_ACTIONS):

@@ -194,15 +194,16 @@ class _Launcher:
                 api.StartRun(os.urandom(16), self.settings, None, injector.get_pause_step()), api.Done
             )
         firing = asyncio.create_task(injector.fire_faults())
+        following = asyncio.create_task(injector.follow_timetable())
         finishing = asyncio.create_task(_measure_finish_time(cluster))
         was_finished = run is not None and run.phase == "finished"
         try:
             run = await self._wait_until_finished(cluster, injector, firing)
             finished_at = None if was_finished else await finishing
         finally:
-            firing.cancel()
-            finishing.cancel()
-            await asyncio.gather(firing, finishing, return_exceptions=True)
+            for task in (firing, following, finishing):
+                task.cancel()
+            await asyncio.gather(firing, following, finishing, return_exceptions=True)
         if run.committed_steps == 0:
             raise GpslError("the run ended without a step")
         checkpoint = (await operator.call_leader(api.ListRuns(), api.RunList)).runs[-1].checkpoints[-1]
@@ -232,7 +233,8 @@ class _Launcher:
                 raise GpslError(run.error)
             if run and leader and run.phase == "finished" and is_done_firing and not leader.is_evaluating:
                 return run
-            if leader and (loss := leader.guarded_loss) and loss.sealed_attempt and not injector.recoveries:
+            may_recover = injector.recoveries or injector.off_clients
+            if leader and (loss := leader.guarded_loss) and loss.sealed_attempt and not may_recover:
                 logger.warning("dropping the samples of the sealed windows, which no fault's end can restore")
                 request = api.AcceptLoss(api.GuardedLoss(sealed_attempt=loss.sealed_attempt))
                 await cluster.operator.call_leader(request, api.Done)
@@ -243,7 +245,7 @@ class _Launcher:
             progress = cause, run and run.committed_steps, leader and leader.awaited_count
             if not cause or injector.recoveries or progress != last_progress:
                 unblocked_at, last_progress = time.monotonic(), progress
-            elif time.monotonic() > unblocked_at + grace_s:
+            elif time.monotonic() > injector.get_timetable_cycle_end(unblocked_at) + grace_s:
                 details = "" if status else f": {await cluster.operator.describe_replicas()}"
                 raise GpslError(f"the run cannot continue without an operator: {cause}{details}")
             await asyncio.sleep(POLL_INTERVAL_S)

@@ -19,6 +19,14 @@ class Population:
     sample_counts: NDArray[np.int64]
     label_mixes: NDArray[np.float64]
     """Class probabilities, one row per client."""
+    unreadable_fraction: float = 0.0
+
+    def draw_unreadable_indices(self, client: int) -> NDArray[np.int64]:
+        """Return the indices of `client`'s corrupt training samples, which depend on the seed alone."""
+        if not self.unreadable_fraction:
+            return np.empty(0, np.int64)
+        rng, sample_count = build_rng(self.seed, Stream.UNREADABLE, client), int(self.sample_counts[client])
+        return rng.choice(sample_count, rng.binomial(sample_count, self.unreadable_fraction), replace=False)
 
     def select_clients(self, selector: Selector, salt: int = 0) -> list[int]:
         """Return the sorted indices that a validated `selector` names.
@@ -27,10 +35,12 @@ class Population:
         """
         if isinstance(selector, list):
             return sorted(set(selector))
-        kind, argument = parse_selector(selector)
+        kind, (argument, *modulus) = parse_selector(selector)
         client_count = len(self.sample_counts)
         if kind == "all":
             selected = np.arange(client_count)
+        elif kind == "modulo":
+            selected = np.arange(argument, client_count, modulus[0])
         elif kind == "dominant_class":
             selected = np.flatnonzero(self.label_mixes.argmax(axis=1) == argument)
         elif kind == "random":
@@ -53,7 +63,7 @@ def build_population(settings: PopulationSettings, seed: int) -> Population:
     smallest = np.argsort(sample_counts, kind="stable")[: settings.client_count // 5]
     label_mixes[smallest] *= 0.5
     label_mixes[smallest, -1] = 0.5
-    return Population(seed, sample_counts, label_mixes)
+    return Population(seed, sample_counts, label_mixes, settings.unreadable_fraction)
 
 
 def _draw_sample_counts(settings: PopulationSettings, rng: np.random.Generator) -> NDArray[np.int64]:

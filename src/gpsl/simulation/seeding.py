@@ -15,6 +15,7 @@ class Stream(IntEnum):
     STALLS = 5
     SAMPLES = 6
     BASELINE = 7
+    UNREADABLE = 8
 
 
 def build_rng(seed: int, stream: Stream, *keys: int) -> np.random.Generator:

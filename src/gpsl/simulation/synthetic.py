@@ -68,6 +68,7 @@ class SyntheticDataset(Dataset[tuple[torch.Tensor, torch.Tensor]]):
         self._generator, self._source = generator, source
         self._sample_count, self._first_index = sample_count, first_index
         self.is_held_out = first_index >= MAX_SAMPLES
+        self.unreadable_indices: frozenset[int] = frozenset()
 
     def __len__(self) -> int:
         return self._sample_count
@@ -81,6 +82,8 @@ class SyntheticDataset(Dataset[tuple[torch.Tensor, torch.Tensor]]):
         signed_indices = np.asarray(indices, dtype=np.int64)
         if len(signed_indices) and signed_indices.view(np.uint64).max() >= self._sample_count:
             raise IndexError(f"an index in {indices} is outside 0 to {self._sample_count - 1}")
+        if self.unreadable_indices and not self.unreadable_indices.isdisjoint(signed_indices.tolist()):
+            raise ValueError("the sample is corrupt (population.unreadable_fraction)")
         inputs, labels = self._generator.generate_samples(self._source, signed_indices + self._first_index)
         return torch.from_numpy(inputs), torch.from_numpy(labels)
 
@@ -126,7 +129,9 @@ class SyntheticTask(Task):
         sample_count = client.sample_count
         if sample_count is None:
             sample_count = int(self.population.sample_counts[source])
-        return SyntheticDataset(self.generator, source, sample_count)
+        dataset = SyntheticDataset(self.generator, source, sample_count)
+        dataset.unreadable_indices = frozenset(self.population.draw_unreadable_indices(source).tolist())
+        return dataset
 
     def load_validation_dataset(self, client: ClientContext) -> SyntheticDataset:
         source = self._get_client_index(client)

@@ -20,22 +20,24 @@ Selector = str | list[int]
 FaultAction = Literal["kill", "pause", "partition", "wipe_disk", "restore_old_disk", "depart", "join"]
 SampleCount = Annotated[int, Meta(ge=0, le=MAX_SAMPLES)]
 RoundTripMs = Annotated[float, Meta(ge=0, le=3_600_000)]
+Seconds = Annotated[float, Meta(ge=0, le=1e9)]
 StallMs = Annotated[float, Meta(ge=0.1, le=1e12)]
 
 _SELECTOR_PATTERN = re.compile(r"(smallest|largest|random|dominant_class):\s*([0-9]{1,18})")
+_MODULO_PATTERN = re.compile(r"(modulo):\s*([0-9]{1,18})/([0-9]{1,18})")
 
 
-def parse_selector(selector: str) -> tuple[str, int]:
-    """Split a selector such as "smallest:10" into its kind and argument. "all" has the argument 0."""
+def parse_selector(selector: str) -> tuple[str, list[int]]:
+    """Split a selector such as "smallest:10" into its kind and arguments. "all" has the argument 0."""
     if selector == "all":
-        return selector, 0
-    match = _SELECTOR_PATTERN.fullmatch(selector)
+        return selector, [0]
+    match = _SELECTOR_PATTERN.fullmatch(selector) or _MODULO_PATTERN.fullmatch(selector)
     if match is None:
         raise ValueError(
             f'{selector!r} is not a client selector; use "all", "smallest:N", "largest:N", "random:N", '
-            '"dominant_class:C" or a list of client indices'
+            '"dominant_class:C", "modulo:R/M" or a list of client indices'
         )
-    return match[1], int(match[2])
+    return match[1], [int(argument) for argument in match.groups()[1:]]
 
 
 class PopulationSettings(Table, frozen=True):
@@ -48,6 +50,8 @@ class PopulationSettings(Table, frozen=True):
     sample_counts: Annotated[list[SampleCount], Meta(min_length=1, max_length=MAX_CLIENTS)] | None = None
     classes: Annotated[int, Meta(ge=2, le=1000)] = 14
     dirichlet_alpha: PositiveFloat = 0.1
+    unreadable_fraction: Annotated[float, Meta(ge=0, le=1)] = 0.0
+    """The probability that a training sample of the synthetic task is corrupt."""
 
     def __post_init__(self) -> None:
         if self.sample_counts is not None:
@@ -99,8 +103,11 @@ class PopulationSettings(Table, frozen=True):
                 if not 0 <= index < self.client_count:
                     raise ValueError(f"client index {index} is outside 0 to {self.client_count - 1}")
             return
-        kind, argument = parse_selector(selector)
-        if kind == "dominant_class":
+        kind, (argument, *modulus) = parse_selector(selector)
+        if kind == "modulo":
+            if argument >= modulus[0]:
+                raise ValueError(f"{selector!r} needs a remainder below the modulus {modulus[0]}")
+        elif kind == "dominant_class":
             if argument >= self.classes:
                 raise ValueError(f"{selector!r} names a class outside 0 to {self.classes - 1}")
         elif argument > self.client_count:
@@ -135,6 +142,23 @@ class StallSettings(Table, frozen=True):
     max_ms: StallMs = 30_000.0
 
 
+class OffPeriod(Table, frozen=True, kw_only=True):
+    """One `[[off_periods]]` table: the clients stop as with `kill`. Times count from the run's start."""
+
+    clients: Selector = "all"
+    start_s: Seconds = 0.0
+    duration_s: Seconds = 0.0
+    period_s: Annotated[float, Meta(ge=0.01, le=1e9)] | None = None
+    """None means once."""
+
+    def __post_init__(self) -> None:
+        if self.period_s is not None and self.duration_s >= self.period_s:
+            raise ValueError(
+                f"duration_s = {self.duration_s:g} must be less than period_s = {self.period_s:g}, "
+                "or the clients never restart"
+            )
+
+
 class Fault(Table, frozen=True):
     """One `[[faults]]` table. It fires when the window with step `at_step`, counted from 1, has committed."""
 
@@ -167,6 +191,7 @@ class Workload(RunSettings, frozen=True, kw_only=True):
     population: PopulationSettings
     network: NetworkSettings = NetworkSettings()
     stalls: tuple[StallSettings, ...] = ()
+    off_periods: tuple[OffPeriod, ...] = ()
     faults: tuple[Fault, ...] = ()
 
     def __post_init__(self) -> None:
@@ -181,6 +206,8 @@ class Workload(RunSettings, frozen=True, kw_only=True):
                 raise ValueError(f"network.{key} has {len(values)} entries for {client_count} clients")
         for index, stall in enumerate(self.stalls):
             self._validate_selector(stall.clients, f"stalls[{index}].clients")
+        for index, off_period in enumerate(self.off_periods):
+            self._validate_selector(off_period.clients, f"off_periods[{index}].clients")
         for index, fault in enumerate(self.faults):
             if fault.targets_replicas:
                 self._validate_replica_fault(fault, f"faults[{index}]")
