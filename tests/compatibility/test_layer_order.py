@@ -8,7 +8,7 @@ def test_run_with_another_layer_order_is_neither_trained_nor_evaluated():
     replica = Replica(has_validation=True)
     replica.start_run()
     replica.send_request(api.PauseRun())
-    replica.coordinator._prepared.fingerprint = b"another order"
+    replica.coordinator.task.prepared.fingerprint = b"another order"
     replica.send_request(api.ResumeRun())
     assert "gpsl 0.2.0" in replica.state.run.error and "--initial-weights" in replica.state.run.error
     replica.finish_run()

@@ -175,7 +175,9 @@ def test_unusable_file_stops_only_a_replica(bundles, tmp_path):
 def test_registrations_without_an_expiry_get_one_and_a_connection_corrects_it():
     replica = Replica()
     replica.send_request(api.RegisterClients([("West", 3)]))
-    CertificateTracker(EXPIRY).begin_term(replica.coordinator._proposer, [("North", 1), ("South", 1)])
+    CertificateTracker(EXPIRY).begin_term(
+        replica.coordinator.leadership.proposer, [("North", 1), ("South", 1)]
+    )
     send_event(replica, local.CertificateInUse(1, 1, reissued_expiry := EXPIRY + timedelta(days=9)))
     estimate = datetime.fromtimestamp(replica.now, UTC) + timedelta(days=730)
     assert [client.get_expiry() for client in replica.state.clients] == [EXPIRY, reissued_expiry, estimate]

@@ -154,7 +154,7 @@ def test_run_with_skipped_windows_continues_only_if_release_0_4_0_has_restored_t
     for request in (api.ResumeRun(), api.ContinueRun(b"id")):
         replica.send_request(request)
         assert ("--initial-weights" in replica.state.run.error) != is_upgraded
-        assert (replica.coordinator._run_leader.pipeline is not None) == is_upgraded
+        assert (replica.coordinator.leadership.run_leader.pipeline is not None) == is_upgraded
 
 
 def test_window_that_release_0_4_0_has_sealed_with_changed_rows_gets_other_samples(tmp_path):

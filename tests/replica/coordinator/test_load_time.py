@@ -6,7 +6,7 @@ import pytest
 
 from gpsl.protocol import client_messages as wire
 from gpsl.replica.coordinator.membership.timeouts import MAX_LOAD_TIMEOUTS, ClientTimers
-from gpsl.replica.coordinator.run_leader import RunLeader
+from gpsl.replica.coordinator.session_events import _handle_client_event
 from gpsl.replica.messages.gateway_messages import FromClient
 from gpsl.transport.tls import Identity
 from tests.replica.gateway.test_gateway import (  # noqa: F401
@@ -25,17 +25,17 @@ TIMEOUT_S = 30
 def find_timeout_s(duration_s, problem_times=(), reply_times=()):
     """Return when a client times out that reports a load of `duration_s` every 20 s."""
     leader, timers = Mock(), ClientTimers(0)
-    leader._run.settings.cluster.departure_timeout_s = TIMEOUT_S
+    leader.run.settings.cluster.departure_timeout_s = TIMEOUT_S
     leader.membership.timers, leader.membership.problems = timers, {}
     for now in (tick / 4 for tick in range(4000)):
         timers.advance_time(now, {0}, TIMEOUT_S)
         if timers.find_timeouts([0], TIMEOUT_S):
             return now
         if now and now % 20 == 0:
-            RunLeader._handle_client_event(leader, 0, wire.DatasetLoaded(duration_s))
+            _handle_client_event(leader, 0, wire.DatasetLoaded(duration_s))
         if now in problem_times:
             leader.membership.problems[0] = "TaskError"
-            RunLeader._handle_client_event(leader, 0, wire.Problem("TaskError"))
+            _handle_client_event(leader, 0, wire.Problem("TaskError"))
         if now in reply_times:
             timers.record_progress(0)
     return None

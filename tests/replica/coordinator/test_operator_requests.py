@@ -57,12 +57,12 @@ class Replica:
 
     def commit_commands(self, *new_commands):
         for command in new_commands:
-            self.coordinator._proposer.propose(command)
+            self.coordinator.leadership.proposer.propose(command)
         self.commit_proposals()
 
     def send_request(self, request):
         self.coordinator.handle_gateway_events(0, [FromOperator(5, "operator", request)])
-        self.coordinator._reads.release_reads()
+        self.coordinator.operator_requests.reads.release_reads()
         self.commit_proposals()
         return self.replies.pop() if self.replies else None
 
@@ -85,10 +85,10 @@ class Replica:
         )
 
     def finish_run(self):
-        for state in (self.state, self.coordinator._proposer.proposed):
+        for state in (self.state, self.coordinator.leadership.proposer.proposed):
             state.run.settings = RunSettings(TrainingSettings(8, max_steps=3))
             state.run.step_count = 3
-        self.coordinator._run_leader.discard_speculation()
+        self.coordinator.leadership.run_leader.discard_speculation()
 
 
 @pytest.mark.parametrize(
@@ -188,7 +188,7 @@ def test_retried_redundant_request_does_not_undo_a_later_one(redundant_request, 
 def test_accepted_absence_exempts_the_missed_samples_of_returned_clients():
     replica = Replica()
     replica.start_run()
-    for state in (replica.state, replica.coordinator._proposer.proposed):
+    for state in (replica.state, replica.coordinator.leadership.proposer.proposed):
         state.run.epoch.guarded_missed_counts[0] = 5
     assert replica.send_request(api.AcceptLoss(api.GuardedLoss(["South"]), request_id=b"id")) == api.Done()
     assert replica.state.run.departures[1].reason == "accepted" and replica.state.request_ids == [b"id"]
@@ -202,7 +202,7 @@ def test_retried_acceptance_does_not_drop_a_returned_client(is_already_accepted)
     if is_already_accepted:
         replica.send_request(api.AcceptLoss(request.loss, request_id=b"other"))
     assert replica.send_request(request) == api.Done()
-    for state in (replica.state, replica.coordinator._proposer.proposed):
+    for state in (replica.state, replica.coordinator.leadership.proposer.proposed):
         del state.run.departures[1]
     assert replica.send_request(request) == api.Done()
     assert not replica.state.run.departures
@@ -256,7 +256,7 @@ def test_initial_state_that_is_not_finite_pauses_a_run_with_a_trial():
     replica = Replica()
     replica.start_run(is_initialized=False)
     initialization = PendingInitialization(7, LAYOUT, PipelineSettings(trial=True), 13)
-    replica.coordinator._run_leader.opener.initialization = initialization
+    replica.coordinator.leadership.run_leader.opener.initialization = initialization
     replica.send_trainer_reply(trainer.TrainerFailed(7, "not finite", fails_trial=True))
     assert (replica.state.run.run_id, replica.state.run.error) == (b"first", "not finite")
 
@@ -266,7 +266,7 @@ def test_queued_pause_reaches_the_successor_of_a_diverged_trial(monkeypatch):
     replica.start_run()
     monkeypatch.setattr(RowChanges, "process_queue", lambda _: None)
     assert replica.send_request(api.PauseRun(run_id=b"first".hex())) is None
-    attempt = replica.coordinator._run_leader.pipeline.training_pass
+    attempt = replica.coordinator.leadership.run_leader.pipeline.training_pass
     replica.send_trainer_reply(trainer.TrainerFailed(attempt, "not finite", fails_trial=True))
     assert replica.replies == [api.Done()]
     assert replica.state.run.predecessor.reason == "not finite" and replica.state.run.is_paused

@@ -39,7 +39,7 @@ def test_a_repeated_term_repeats_no_attempt():
         coordinator = Coordinator(0, ClusterState(), [], Mock(gateway_count=1))
         coordinator.handle_consensus_output(Committed([Entry(1, 1, b"", term_nonce=term_nonce)]))
         coordinator.handle_consensus_output(ConsensusStatus("leader", 1, 0))
-        return next(coordinator._proposer.ids)
+        return next(coordinator.leadership.proposer.ids)
 
     assert get_first_id(2**40 + 10**9) - get_first_id(2**50 + 5) > 10**6
 

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from gpsl.ledger import commands
 from gpsl.protocol import operator_messages as api
-from gpsl.replica.coordinator.core import HANDOVER_TIMEOUT_S
+from gpsl.replica.coordinator.task_preparation import HANDOVER_TIMEOUT_S
 from gpsl.replica.messages import trainer_messages as trainer
 from gpsl.settings import RunSettings
 from tests.replica.coordinator.test_operator_requests import Replica
@@ -29,7 +29,9 @@ def build_paused_replica(content):
     replica = Replica()
     replica.start_run()
     replica.send_request(api.PauseRun())
-    prepared = replace(replica.coordinator._prepared, task_digest="old", task_sources={"/task.py": SOURCE})
+    prepared = replace(
+        replica.coordinator.task.prepared, task_digest="old", task_sources={"/task.py": SOURCE}
+    )
     replica.send_trainer_reply(prepared)
     replica.send_trainer_reply(trainer.TrainerStarted(BUILD))
     replica.coordinator._environment.read_task_file = Mock(side_effect=[content])
@@ -57,7 +59,7 @@ def test_changed_code_does_not_prevent_a_pause_or_a_stop(operator_request):
 
 def test_other_limits_import_the_changed_code():
     replica = build_paused_replica(EDITED_SOURCE)
-    for state in (replica.state, replica.coordinator._proposer.proposed):
+    for state in (replica.state, replica.coordinator.leadership.proposer.proposed):
         state.run.schedule = None
     assert replica.send_request(api.ContinueRun(b"id", epochs=2)) == api.Done()
     assert replica.coordinator.get_status().is_loading_task
@@ -73,11 +75,11 @@ def test_leader_with_old_code_accepts_the_build_of_a_restarted_replica():
 def restart_finished_replica(replica_count, has_evaluation=False, **changes):
     """The Task that the replica loads after the run has finished differs by `changes`."""
     replica = Replica(has_validation=True)
-    replica.coordinator._replicas = Mock(voter_ids=range(replica_count))
+    replica.coordinator.replicas = Mock(voter_ids=range(replica_count))
     replica.start_run()
     if has_evaluation:
         replica.commit_commands(commands.RecordEvaluation(0, 1, {"loss": 1.0}, [], []))
-    prepared = replace(replica.coordinator._prepared, task_digest="old")
+    prepared = replace(replica.coordinator.task.prepared, task_digest="old")
     replica.send_trainer_reply(prepared)
     replica.send_trainer_reply(trainer.TrainerStarted(BUILD))
     replica.finish_run()
@@ -91,7 +93,7 @@ def restart_finished_replica(replica_count, has_evaluation=False, **changes):
 def test_only_the_recorded_code_evaluates_a_finished_run(task_digest):
     replica = restart_finished_replica(1, task_digest=task_digest)
     if task_digest == "old":
-        assert replica.coordinator._run_leader.evaluation and not replica.state.run.evaluation
+        assert replica.coordinator.leadership.run_leader.evaluation and not replica.state.run.evaluation
     else:
         assert "other code" in replica.state.run.evaluation.error
         assert replica.send_request(api.StartRun(b"second", RunSettings())) == api.Done()

@@ -37,7 +37,7 @@ def release_weights_before_commit(monkeypatch):
 
     def initialize_from_proposed_state(self, *arguments):
         initialize(self, *arguments)
-        self._committed = self._run
+        self.committed_run = self.run
 
     def record_link(*arguments):
         links.append(extend_chain(*arguments))

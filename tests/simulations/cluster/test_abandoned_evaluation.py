@@ -25,7 +25,9 @@ def test_trainer_holds_rows_only_during_an_evaluation(monkeypatch):
 
     def check_changes(coordinator):
         process_changes(coordinator)
-        is_evaluating = bool(coordinator._run_leader and coordinator._run_leader.evaluation)
+        is_evaluating = bool(
+            coordinator.leadership.run_leader and coordinator.leadership.run_leader.evaluation
+        )
         assert holds_rows.get(coordinator._environment, False) == is_evaluating
 
     monkeypatch.setattr(ReplicaApplication, "send_to_trainer", record_request)

@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from gpsl.ledger import commands
-from gpsl.replica.coordinator import run_leader
+from gpsl.replica.coordinator import trainer_replies
 from gpsl.replica.coordinator.abandonment import plan_successor
 from tests.simulations.cluster.simulation import run_seed
 from tests.simulations.cluster.test_liveness import disable_logging  # noqa: F401
@@ -34,7 +34,7 @@ def test_successor_that_forgets_the_departures_is_detected(monkeypatch):
         membership = commands.DepartClients([]), *start.predecessor.membership[1:]
         return replace(start, predecessor=replace(start.predecessor, membership=membership))
 
-    monkeypatch.setattr(run_leader, "plan_successor", plan_without_departures)
+    monkeypatch.setattr(trainer_replies, "plan_successor", plan_without_departures)
     with pytest.raises(SafetyViolation, match=r"dropped client . is a member"):
         for seed in range(300):
             try:

@@ -4,7 +4,7 @@ import pytest
 
 from gpsl.ledger import commands
 from gpsl.protocol import operator_messages as api
-from gpsl.replica.coordinator.run_leader import RunLeader
+from gpsl.replica.coordinator import session_events
 from gpsl.replica.messages.gateway_messages import CertificateInUse
 from tests.simulations.cluster.replica import CERTIFICATE_EXPIRY
 from tests.simulations.cluster.simulation import run_scenario
@@ -81,12 +81,12 @@ def test_new_leader_ignores_the_use_of_a_certificate_before_its_revocation(monke
 def test_renewals_that_keep_the_disk_repeat_no_backward_phase(monkeypatch):
     monkeypatch.setattr(RenewalInjector, "wipes_disks", False)
     monkeypatch.setattr(
-        RunLeader, "_has_masks_in_flight", lambda *_: pytest.fail("a masking key has changed")
+        session_events, "_has_masks_in_flight", lambda *_: pytest.fail("a masking key has changed")
     )
     run_with_renewals()
 
 
 def test_masks_of_a_replaced_key_are_detected(monkeypatch):
-    monkeypatch.setattr(RunLeader, "_has_masks_in_flight", lambda *_: False)
+    monkeypatch.setattr(session_events, "_has_masks_in_flight", lambda *_: False)
     with pytest.raises(SafetyViolation, match="do not add up"):
         run_with_renewals()

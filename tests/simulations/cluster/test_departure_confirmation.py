@@ -35,7 +35,7 @@ def test_continuation_may_commit_while_a_confirmation_is_in_transit(monkeypatch)
     class DelayedConfirmationInjector(ContinuationInjector):
         def heal(self):
             client, replica = self._simulation.clients[0], self._cluster.get_leader().process.application
-            sessions, delayed_requests = replica.coordinator._run_leader.sessions, []
+            sessions, delayed_requests = replica.coordinator.leadership.run_leader.sessions, []
             with monkeypatch.context() as patch:
                 patch.setattr(sessions, "send_request", lambda *request: delayed_requests.append(request))
                 self._announce_departure(client, 2.0)

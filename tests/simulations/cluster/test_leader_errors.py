@@ -63,7 +63,7 @@ def test_elected_follower_without_the_task_hands_over_instead_of_pausing():
         checkers.append(simulation.cluster.checker)
         for node in {*simulation.cluster.nodes} - {leader}:
             coordinator = node.process.application.coordinator
-            coordinator._prepared = None
+            coordinator.task.prepared = None
             coordinator.handle_trainer_reply(TrainerFailed(None, "No module named 'task'"))
         leader.process.pause()
         simulation.cluster.scheduler.schedule(5.0, leader.process.resume)

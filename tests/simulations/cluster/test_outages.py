@@ -131,7 +131,7 @@ def test_restarted_client_is_not_deferred_while_its_previous_session_is_open(gat
                 return open_connection(*arguments)
 
         replica = client.simulation.cluster.get_leader().process.application
-        run_leader = replica.coordinator._run_leader
+        run_leader = replica.coordinator.leadership.run_leader
         gateway = replica.gateways[run_leader.sessions.get_gateway(client.index) - gateway_offset]
         open_connection, replica.open_connection = replica.open_connection, open_connection_to_gateway
         record_conflict = run_leader.arbiter.record_conflict

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from gpsl.ledger import commands
 from gpsl.protocol import operator_messages as api
-from gpsl.replica.coordinator.core import Coordinator
+from gpsl.replica.coordinator.task_preparation import TaskPreparation
 from gpsl.replica.messages.trainer_messages import TrainerStarted
 from tests.consensus.replica_sets import build_addresses
 from tests.simulations.cluster.replica_changes import run_change_seed
@@ -100,7 +100,7 @@ def run_with_builds(follower_builds, inject_fault):
         cluster.scheduler.schedule(2.0, inject_during_training, simulation, leader)
 
     def inject_during_training(simulation, leader):
-        assert not leader.process.application.coordinator._proposer.proposed.run.is_finished
+        assert not leader.process.application.coordinator.leadership.proposer.proposed.run.is_finished
         inject_fault(simulation, leader)
 
     run_with_fault(report_builds)
@@ -128,7 +128,7 @@ def test_a_replica_with_other_arithmetic_commits_no_step(follower_builds):
 
 
 def test_without_the_build_check_a_failover_changes_the_arithmetic(monkeypatch):
-    monkeypatch.setattr(Coordinator, "_describe_build_problem", lambda self: "")
+    monkeypatch.setattr(TaskPreparation, "describe_build_problem", lambda self: "")
     assert OTHER_BUILD in list_training_builds(run_with_builds([OTHER_BUILD] * 2, pause_leader))
 
 

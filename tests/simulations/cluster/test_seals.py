@@ -127,7 +127,7 @@ def test_status_gives_the_cause_of_a_sealed_window_beside_another_guarded_loss(m
         faults._simulation.operator.submit_request(api.ChangeSettings({"max_drop_fraction": 0.0}))
 
     def corrupt_samples(faults, _):
-        run = faults._cluster.get_leader().process.application.coordinator._proposer.proposed.run
+        run = faults._cluster.get_leader().process.application.coordinator.leadership.proposer.proposed.run
 
         def find_sealed_indices(client):
             order = build_sample_order(

@@ -1,0 +1,103 @@
+"""Owns the leader's objects: a `Proposer` for the term, and a `RunLeader` for the run."""
+
+import logging
+from collections.abc import Callable
+
+from gpsl.consensus import interface as consensus
+from gpsl.ledger import commands
+from gpsl.ledger.run_state import RunState
+from gpsl.ledger.state import ClusterState
+from gpsl.replica.coordinator.environment import Environment, broadcast_command
+from gpsl.replica.coordinator.proposer import Proposer
+from gpsl.replica.coordinator.run_leader import RunLeader
+from gpsl.replica.coordinator.step.spans import Spans
+from gpsl.replica.messages import gateway_messages as local
+from gpsl.replica.messages import trainer_messages as trainer
+from gpsl.storage.blobs import BlobError
+
+logger = logging.getLogger(__name__)
+
+READ_RETRY_INTERVAL_S = 2.0
+"""After an unreadable blob, the next `RunLeader` starts this much later."""
+
+
+class Leadership:
+    def __init__(
+        self,
+        state: ClusterState,
+        environment: Environment,
+        spans: Spans,
+        on_run_leader_ended: Callable[[], None],
+    ) -> None:
+        self.proposer: Proposer | None = None
+        self.run_leader: RunLeader | None = None
+        self._state = state
+        self._environment = environment
+        self._spans = spans
+        self._on_run_leader_ended = on_run_leader_ended
+        self._read_retry_time: float | None = None
+
+    @property
+    def latest_state(self) -> ClusterState:
+        """The proposed state on the leader, and the committed state on a follower."""
+        return self.proposer.proposed if self.proposer else self._state
+
+    def begin_term(self, term: int) -> Proposer:
+        self.proposer = Proposer(term, self._state, self._environment, self._state.applied_term_nonce)
+        return self.proposer
+
+    def end_term(self) -> None:
+        self.proposer = None
+        self.end_run_leadership()
+
+    def begin_run_leadership(self, prepared: trainer.Prepared) -> bool:
+        """Return False, and do nothing, within `READ_RETRY_INTERVAL_S` of an unreadable blob."""
+        assert self.proposer
+        if self._read_retry_time is None:
+            self.run_leader = RunLeader(self.proposer, prepared, self._environment, self._spans)
+        return self.run_leader is not None
+
+    def handle_tick(self) -> None:
+        if self._read_retry_time is not None and self._environment.get_time() >= self._read_retry_time:
+            self._read_retry_time = None
+
+    def handle_worker_restart(self) -> None:
+        self.run_leader = None
+
+    def call_run_leader(self, handle_event: Callable[[RunLeader], None]) -> None:
+        """Any event may make the `RunLeader` abandon its run, after which it must propose nothing."""
+        leader, proposer = self.run_leader, self.proposer
+        if leader is None:
+            return
+        assert proposer and proposer.proposed.run
+        run = proposer.proposed.run
+        try:
+            handle_event(leader)
+        except commands.InvalidCommandError as error:
+            leader.fail_run(str(error))
+        except BlobError as error:
+            self._handle_blob_error(leader, run, error)
+        if proposer.proposed.run is not run:
+            self.run_leader = None
+            proposer.call_when_committed(lambda: self._end_abandoned_run(run.link_count))
+            self._on_run_leader_ended()
+
+    def end_run_leadership(self) -> None:
+        self.run_leader = None
+        broadcast_command(self._environment, local.Resignation())
+        self._on_run_leader_ended()
+
+    def _end_abandoned_run(self, link_count: int) -> None:
+        """The clients get its last links, which show which of their records count."""
+        broadcast_command(self._environment, local.ChainExtended(link_count, is_final=True))
+        self.end_run_leadership()
+
+    def _handle_blob_error(self, leader: RunLeader, run: RunState, error: BlobError) -> None:
+        """If the consensus process cannot read the blob either, it repairs it and ends this term."""
+        logger.error("%s; retrying in %.0f s", error, READ_RETRY_INTERVAL_S)
+        evaluated_digest = leader.evaluation.checkpoint.state_digest if leader.evaluation else None
+        digests = [run.initial_weights_digest, run.state_digest, evaluated_digest, *run.weights_digests]
+        for digest in dict.fromkeys(filter(None, digests)):
+            self._environment.send_to_consensus(consensus.VerifyBlob(digest))
+        self._read_retry_time = self._environment.get_time() + READ_RETRY_INTERVAL_S
+        self.end_run_leadership()

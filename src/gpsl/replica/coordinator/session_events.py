@@ -1,0 +1,144 @@
+"""Passes each event of a client's session to the parts of the `RunLeader` that it affects."""
+
+from gpsl.errors import PASS_MISMATCH, SAMPLE_LIST_CHANGED
+from gpsl.protocol import client_messages as wire
+from gpsl.replica.coordinator.run_leader import RunLeader
+from gpsl.replica.coordinator.step.window import Phase, Window
+from gpsl.replica.messages import gateway_messages as local
+from gpsl.source_code import CODE_MISMATCH
+
+RESTART_MISMATCH = "a sample changed between its forward and its backward pass; the windows are repeated"
+
+
+def handle_session_event(leader: RunLeader, gateway: int, event: local.SessionEvent) -> None:
+    timers = leader.membership.timers
+    match event:
+        case local.ForwardResult():
+            if leader.pipeline and (window := leader.pipeline.add_rows(event)):
+                _record_reply(leader, window, event.client)
+                if not window.spec.trains_client:
+                    leader.membership.problems.pop(event.client, None)
+        case local.BackwardResult():
+            if leader.pipeline and (window := leader.pipeline.add_gradient(event, gateway)):
+                _record_reply(leader, window, event.client)
+                leader.membership.problems.pop(event.client, None)
+                if event.checksums != window.checksums[event.client]:
+                    leader.membership.report_problem(event.client, RESTART_MISMATCH, is_outage=True)
+                    leader.discard_speculation()
+        case local.NonFiniteGradients() if (
+            leader.pipeline and event.training_pass == leader.pipeline.training_pass
+        ):
+            leader.fail_run(f"the activation gradients of window {event.window} are not finite")
+        case local.Contact():
+            for client in event.clients:
+                timers.record_contact(client)
+            for client in event.queued_clients:
+                timers.exclude_wait(client, event.interval_s)
+                if leader.evaluation and not leader.pipeline:
+                    leader.evaluation.record_transfer(client)
+        case local.ClientTraffic():
+            leader.activity.handle_traffic(event)
+        case local.SessionOpened():
+            _open_session(leader, gateway, event)
+        case local.SessionRefused():
+            timers.record_contact(event.client)
+            leader.arbiter.record_conflict(event.client)
+        case local.SessionClosed():
+            leader.sessions.close_session(event.client, gateway)
+        case local.UnreadableResult() if leader.pipeline:
+            leader.reports.handle_unreadable_samples(leader.pipeline, event, leader.environment.get_time())
+        case local.FromClient():
+            _handle_client_event(leader, event.client, event.event)
+
+
+def _record_reply(leader: RunLeader, window: Window, client: int) -> None:
+    leader.membership.timers.record_progress(client)
+    duration_s = leader.environment.get_time() - window.phase_started_at
+    leader.speed_meter.clients.add_reply(window.spec.window, client, window.count_rows(client), duration_s)
+
+
+def _open_session(leader: RunLeader, gateway: int, event: local.SessionOpened) -> None:
+    client = event.client
+    leader.membership.timers.record_contact(client)  # A restarted client may be refused at first.
+    is_new_process = leader.arbiter.is_new_process(client, event.process_id)
+    if not leader.arbiter.admit_session(client, gateway, event.process_id, event.refusal_age_s):
+        return
+    if leader.membership.problems.get(client, "").startswith(CODE_MISMATCH):
+        del leader.membership.problems[client]
+    has_new_key = leader.sessions.record_masking_key(client, event.masking_key)
+    if has_new_key and _has_masks_in_flight(leader, client):
+        leader.discard_speculation()
+    leader.changes.send_withdrawal(client)
+    leader.membership.presence.handle_session_opened(client)
+    # A client reconnects after each refusal, and so might never finish a slow inventory.
+    needs_inventory = leader.opener.inventory and client in leader.opener.inventory.missing_clients
+    if not (needs_inventory and leader.membership.may_refuse_return(client)):
+        leader.membership.offer_return(client)
+    leader.admissions.handle_session_opened(client)
+    if leader.pipeline:
+        leader.pipeline.requests.repeat_requests(client)
+        leader.changes.seals.repeat_requests(client, leader.pipeline)
+    if leader.opener.inventory:
+        if is_new_process:
+            leader.opener.inventory.discard_inventory(client)
+        leader.opener.inventory.handle_session_opened(client)
+    if leader.evaluation:
+        leader.evaluation.request_rows(client)
+
+
+def _has_masks_in_flight(leader: RunLeader, client: int) -> bool:
+    """Return whether an incomplete gradient sum depends on the masking key of `client`."""
+    windows = leader.pipeline.windows.values() if leader.pipeline else ()
+    return any(
+        w.phase is Phase.BACKWARD
+        and (client in w.assignments if w.missing_clients else client == w.key_holder and not w.sum_key)
+        for w in windows
+    )
+
+
+def _handle_client_event(leader: RunLeader, client: int, event: wire.ClientEvent) -> None:
+    match event:
+        case wire.Inventory():
+            leader.admissions.add_inventory(client, event)
+            if leader.opener.inventory and leader.opener.inventory.add_inventory(client, event):
+                if client not in leader.arbiter.get_conflicting_clients():
+                    leader.membership.report_sample_count(client, event.sample_count)
+                leader.membership.presence.offline_clients.discard(client)
+                if leader.membership.may_refuse_return(client):
+                    leader.membership.offer_return(client)
+                leader.membership.timers.record_progress(client)
+            elif leader.opener.inventory and event.request_id < leader.opener.inventory.request_id:
+                leader.membership.timers.record_progress(client)  # Its load for this round begins only now.
+        case wire.SumKey():
+            if leader.changes.seals.add_key(client, event, leader.pipeline):
+                leader.membership.timers.record_progress(client)
+        case wire.InputOutlier() if leader.pipeline:
+            leader.reports.handle_input_outlier(leader.pipeline, client, event, leader.environment.get_time())
+        case wire.Leave():
+            if event.reason == "sample_list_changed" and leader.arbiter.exclude_process(client):
+                return
+            inventory = leader.opener.inventory
+            if event.reason == "announced" and inventory and client in inventory.inventories:
+                leader.discard_round()
+            if event.reason == "announced" and leader.pipeline and leader.changes.repeats_sealed_windows:
+                leader.pipeline.requests.repeat_requests(client)  # It has discarded them.
+            leader.membership.handle_leave(client, event)
+        case wire.DatasetLoaded():
+            timeout_s = leader.run.settings.cluster.departure_timeout_s
+            leader.membership.timers.record_load(client, event.duration_s, timeout_s)
+        case wire.ReturnRequest():
+            if event.blocked_s >= leader.run.settings.cluster.departure_timeout_s:
+                leader.membership.blocked_clients.add(client)
+            leader.membership.request_return(client)
+        case wire.Problem() if event.detail == SAMPLE_LIST_CHANGED and client in leader.run.deferrals:
+            _handle_client_event(leader, client, wire.Leave("sample_list_changed"))
+        case wire.Problem():
+            leader.membership.report_problem(client, event.detail, event.is_outage)
+            leader.membership.timers.record_problem(client)
+            if event.detail.startswith(PASS_MISMATCH) and leader.reports.allow_new_attempt(client):
+                leader.discard_speculation()
+        case wire.ValidationReply() if leader.evaluation and leader.evaluation.expects_reply(client, event):
+            if problem := leader.evaluation.handle_client_reply(client, event):
+                leader.membership.report_problem(client, problem.detail, problem.is_outage)
+            if leader.evaluation.is_required and not event.error and (problem is None or problem.is_outage):
+                leader.membership.timers.record_progress(client)

@@ -1,0 +1,174 @@
+"""Has the trainer load the run's Task, and decides whether this replica's build may train that run."""
+
+import logging
+from collections.abc import Callable
+
+import msgspec
+
+from gpsl.errors import GpslError
+from gpsl.ledger import commands
+from gpsl.ledger.run_state import RunState
+from gpsl.ledger.state import ClusterState
+from gpsl.replica.coordinator.environment import Environment
+from gpsl.replica.coordinator.evaluation import find_unevaluated_checkpoint
+from gpsl.replica.coordinator.leadership import Leadership
+from gpsl.replica.coordinator.proposer import Proposer
+from gpsl.replica.messages import trainer_messages as trainer
+from gpsl.settings import RunSettings
+
+logger = logging.getLogger(__name__)
+
+HANDOVER_TIMEOUT_S = 10.0
+"""For this long, a leader that cannot load a Task which has trained waits for a ready follower.
+
+So does one whose Task has other code than a finished run that lacks its final evaluation.
+"""
+
+
+class TaskPreparation:
+    def __init__(
+        self,
+        replica_id: int,
+        state: ClusterState,
+        environment: Environment,
+        leadership: Leadership,
+        count_voters: Callable[[], int],
+    ) -> None:
+        self.run_id: bytes | None = None
+        """The run of the last `Prepare` request. None if the trainer needs a new request."""
+        self.prepared: trainer.Prepared | None = None
+        self.prepare_error = ""
+        self._replica_id = replica_id
+        self._state = state
+        self._environment = environment
+        self._leadership = leadership
+        self._count_voters = count_voters
+        self._training = RunSettings().training
+        """The training settings of the last `Prepare` request."""
+        self._trainer_build: commands.Build | None = None
+        self._handover_deadline: float | None = None
+
+    def begin_preparation(self, run: RunState) -> None:
+        self.run_id, self.prepared, self.prepare_error = run.run_id, None, ""
+        self._training = run.settings.training
+        self._environment.send_to_trainer(trainer.Prepare(run.run_id, run.settings))
+
+    def invalidate_preparation(self) -> None:
+        """Make the coordinator call `begin_preparation` again."""
+        self.run_id = None
+
+    def has_training_settings(self, run: RunState) -> bool:
+        return run.settings.training == self._training
+
+    def handle_trainer_started(self, reply: trainer.TrainerStarted) -> None:
+        self._trainer_build = reply.build
+
+    def handle_prepared(self, reply: trainer.Prepared) -> None:
+        self.prepared = reply if reply.run_id == self.run_id else None
+        self.prepare_error = ""
+
+    def handle_prepare_error(self, detail: str) -> None:
+        logger.error("the trainer cannot load the Task: %s", detail)
+        self.prepare_error = detail
+
+    def handle_trainer_restart(self) -> None:
+        self.run_id = self.prepared = None
+
+    def handle_tick(self) -> None:
+        if not (self._leadership.proposer and (self.prepare_error or self.has_other_evaluation_code())):
+            self._handover_deadline = None
+
+    def describe_problem(self) -> str:
+        prepare_error = "" if self._is_prepare_error_obsolete else self.prepare_error
+        return prepare_error or self.describe_build_problem()
+
+    @property
+    def build(self) -> commands.Build | None:
+        build, prepared = self._trainer_build, self.prepared
+        if not (build and prepared):
+            return build
+        return msgspec.structs.replace(
+            build, task_digest=prepared.task_digest, former_task_digest=prepared.former_task_digest
+        )
+
+    @property
+    def is_ready(self) -> bool:
+        run, prepared = self._state.run, self.prepared
+        if run is None or self._is_prepare_error_obsolete:
+            return True
+        return prepared is not None and prepared.run_id == run.run_id
+
+    def awaits_final_evaluation(self, run: RunState | None) -> bool:
+        may_validate = self.prepared.has_validation if self.prepared else not self.prepare_error
+        may_validate = may_validate or self.has_other_evaluation_code()
+        return bool(may_validate and run and run.is_finished and find_unevaluated_checkpoint(run))
+
+    def check_final_evaluation(self, run: RunState) -> None:
+        problem = f"a new run would cancel the final evaluation of run {run.run_id.hex()}"
+        if self.awaits_final_evaluation(run):
+            raise GpslError(f"{problem}; `gpsl run wait` awaits it")
+        if self.prepare_error and run.is_finished and find_unevaluated_checkpoint(run):
+            raise GpslError(
+                f"{problem}, whose Task the leader cannot load; repair it and restart the replica, or run "
+                "`gpsl run stop`"
+            )
+
+    def record_build(self, proposer: Proposer) -> None:
+        run = proposer.proposed.run
+        if run and self.build and self.build != run.build and not run.is_finished:
+            proposer.propose(commands.RecordBuild(run.step_count, self._replica_id, self.build))
+
+    def describe_build_problem(self) -> str:
+        """Return why this build must not train the run, or "". Another build could round differently (P6)."""
+        if self.has_other_evaluation_code():
+            return "it cannot compute the final evaluation, because its Task has other code than the run"
+        run, build = self._leadership.latest_state.run, self.build
+        if not (run and run.build and build) or run.is_finished or build.has_same_arithmetic(run.build):
+            return ""
+        if not run.initialization and msgspec.structs.replace(build, task_digest="").has_same_arithmetic(
+            run.build
+        ):
+            return ""  # No state comes from the recorded code yet.
+        return (
+            f"it does not train, because the run's build is {run.build}; install that build here, or run "
+            f"`gpsl replicas accept-build --replica {self._replica_id}`"
+        )
+
+    def has_other_evaluation_code(self) -> bool:
+        """Return whether a final evaluation is due, and needs other code. 0.3.0 recorded no digest."""
+        run, prepared = self._leadership.latest_state.run, self.prepared
+        if not (run and run.is_finished and run.build and prepared and self.build):
+            return False
+        return (
+            not self.build.has_same_code(run.build)
+            and bool(prepared.has_validation or run.evaluation or run.early_stopping)
+            and find_unevaluated_checkpoint(run) is not None
+        )
+
+    def fail_final_evaluation(self, proposer: Proposer) -> None:
+        assert proposer.proposed.run
+        if not self._wait_for_handover():
+            step = proposer.proposed.run.latest_checkpoint.step
+            error = "the leader's Task has other code than the run; validate the export instead"
+            proposer.propose(commands.RecordEvaluation(step, 0, {}, [], [], error))
+
+    def pause_for_prepare_error(self, proposer: Proposer, run: RunState) -> None:
+        if run.initialization and self._wait_for_handover():
+            return
+        proposer.propose(
+            commands.PauseRun(run.step_count, f"replica {self._replica_id}: {self.prepare_error}")
+        )
+
+    @property
+    def _is_prepare_error_obsolete(self) -> bool:
+        """Whether the error is that of a stopped run, which never needs its Task again."""
+        run = self._state.run
+        return bool(self.prepare_error and run and run.is_stopped and run.run_id == self.run_id)
+
+    def _wait_for_handover(self) -> bool:
+        """Start the timeout unless it runs. Return whether a ready follower may still take over."""
+        if self._count_voters() < 2:
+            return False
+        now = self._environment.get_time()
+        self._handover_deadline = self._handover_deadline or now + HANDOVER_TIMEOUT_S
+        return now < self._handover_deadline

@@ -1,0 +1,58 @@
+"""Turns the trainer's replies into the leader's next requests and proposals, and ignores obsolete ones."""
+
+from gpsl.ledger import commands
+from gpsl.replica.coordinator.abandonment import plan_successor
+from gpsl.replica.coordinator.run_leader import RunLeader
+from gpsl.replica.messages import trainer_messages as trainer
+from gpsl.storage.blobs import BlobError
+
+
+def handle_trainer_reply(leader: RunLeader, reply: trainer.TrainerReply) -> None:
+    pipeline, initialization = leader.pipeline, leader.opener.initialization
+    attempt = pipeline.training_pass if pipeline else initialization.attempt if initialization else None
+    match reply:
+        case trainer.WindowTrained() if pipeline and reply.attempt == attempt:
+            pipeline.handle_window_trained(reply)
+        case trainer.StatePrefix() if pipeline and reply.attempt == attempt:
+            leader.proposer.replicate_prefix(_build_prefix_id(reply), reply.content, reply.byte_count)
+        case trainer.WindowFinished() if pipeline and reply.attempt == attempt:
+            if reply.schedule and reply.schedule.abandons_run:
+                leader.proposer.propose(plan_successor(leader.run, reply.schedule.reason))
+                return
+            commit = pipeline.finish_window(reply, leader.run.list_planned_steps()[-1])
+            leader.proposer.propose(commit, [reply.weights, reply.state], prefix_id=_build_prefix_id(reply))
+            pipeline.retain_weights(leader.run.weights_digests)  # No later window needs others.
+            now = leader.environment.get_time()
+            leader.speed_meter.add_window(
+                reply.window, commit.requested_at, now, commit.step_count, reply.step_s
+            )
+            if leader.run.is_paused:  # The later windows opened before the operator set `pause_step`.
+                leader.discard_speculation()
+        case trainer.GradientOutOfRange() if pipeline and reply.attempt == attempt:
+            leader.discard_speculation()
+            if not leader.run.is_finished:
+                leader.proposer.propose(commands.RescaleGradients(reply.exponents))
+        case trainer.Initialized():
+            leader.opener.handle_initialized(reply)
+        case trainer.StateUnreadable():
+            kept_checkpoints = (*leader.committed_run.checkpoints, leader.committed_run.latest_checkpoint)
+            if leader.evaluation and leader.evaluation.checkpoint not in kept_checkpoints:
+                leader.evaluation = None  # `keep_checkpoints` has released its state.
+            if reply.request_id in (attempt, leader.evaluation and leader.evaluation.evaluation_id):
+                raise BlobError(reply.detail)  # The replica's restart repairs the blob.
+        case trainer.TrainerFailed() if attempt is not None and reply.attempt == attempt:
+            if reply.fails_trial and pipeline:  # No schedule affects the initial state.
+                leader.proposer.propose(plan_successor(leader.run, reply.detail))
+            else:
+                leader.fail_run(reply.detail)
+        case _ if isinstance(reply, trainer.EvaluationReply) and leader.evaluation:
+            if result := leader.evaluation.handle_trainer_reply(reply):
+                if not leader.evaluation.is_outdated(result):
+                    leader.proposer.propose(result)
+                leader.evaluation = None
+                if leader.run.is_paused or leader.run.is_finished:
+                    leader.discard_speculation()
+
+
+def _build_prefix_id(reply: trainer.StatePrefix | trainer.WindowFinished) -> bytes:
+    return b"%d/%d" % (reply.attempt, reply.window)
