@@ -44,12 +44,12 @@ from gpsl.replica.messages.gateway_messages import (
     Roster,
 )
 from gpsl.replica.messages.trainer_messages import (
-    AttemptEnded,
-    EndAttempt,
+    EndTrainingPass,
     Prepare,
     TrainerConfig,
     TrainerReply,
     TrainerRequest,
+    TrainingPassEnded,
 )
 from gpsl.storage.blobs import BLOB_DIRECTORY, read_blob
 from gpsl.storage.files import create_directory, lock_directory
@@ -122,8 +122,8 @@ class _ReplicaProcess:
         self._trainer_exit_deadline: float | None = None
         """Set from the closing of a used trainer's connection until its successor's is open."""
         self._held_requests: list[TrainerRequest] = []
-        self._ending_attempts: dict[int, EndAttempt] = {}
-        """The requests that no trainer has answered yet, by attempt."""
+        self._ending_training_passes: dict[int, EndTrainingPass] = {}
+        """The requests that no trainer has answered yet, by training pass."""
         client_count = len(self._bundle.clients)
         self.gateway_count = config.gateway_count or count_gateways(client_count, count_usable_cores())
 
@@ -164,11 +164,11 @@ class _ReplicaProcess:
                 self._trainer.on_close = lambda _: None
                 self._trainer.abort()
             self._is_trainer_used = True
-        elif isinstance(request, EndAttempt):
-            self._ending_attempts[request.attempt] = request
+        elif isinstance(request, EndTrainingPass):
+            self._ending_training_passes[request.training_pass] = request
         if self._trainer_exit_deadline is None:
             self._trainer.send(request)
-        elif not isinstance(request, EndAttempt):
+        elif not isinstance(request, EndTrainingPass):
             self._held_requests.append(request)
 
     def send_to_gateway(self, gateway: int, command: GatewayCommand) -> None:
@@ -228,8 +228,8 @@ class _ReplicaProcess:
         )
 
     def _handle_trainer_reply(self, reply: TrainerReply) -> None:
-        if isinstance(reply, AttemptEnded):
-            del self._ending_attempts[reply.attempt]
+        if isinstance(reply, TrainingPassEnded):
+            del self._ending_training_passes[reply.training_pass]
         self._coordinator.handle_trainer_reply(reply)
 
     async def _replace_exited_trainer(self, exit_deadline: float) -> None:
@@ -239,7 +239,7 @@ class _ReplicaProcess:
             self._start_trainer()
             await _attach_children([self._children["trainer"]])
             self._trainer.transport.resume_reading()
-            self._trainer.send(*self._ending_attempts.values(), *self._held_requests)
+            self._trainer.send(*self._ending_training_passes.values(), *self._held_requests)
             self._trainer_exit_deadline, self._held_requests = None, []
         elif self.get_time() > exit_deadline:
             process.kill()
@@ -279,7 +279,7 @@ class _ReplicaProcess:
             connection.abort()
             await asyncio.to_thread(child.kill)
         await _attach_children(self._start_workers())
-        self._is_trainer_used, self._trainer_exit_deadline, self._ending_attempts = False, None, {}
+        self._is_trainer_used, self._trainer_exit_deadline, self._ending_training_passes = False, None, {}
         self._coordinator.handle_worker_restart()
         self._resume_reading()
 

@@ -58,7 +58,7 @@ def test_opened_windows_stay_sealed(release, sealed_count, is_paused):
     apply_run_command(run, PauseRun(0 if is_paused else None), b"")
     seals = upgrade_run(run, release)
     assert not seals.has_stale_seal(None)
-    assert seals.unseal_windows() and len(run.sealed_windows) == sealed_count
+    assert seals.unseal_windows(None) and len(run.sealed_windows) == sealed_count
     assert run.matches_seal(SealWindow(0, 7, 1, b"inputs", b"gradients"))
 
 

@@ -22,7 +22,10 @@ from gpsl.replica.coordinator.step.pipeline import (
 from gpsl.replica.coordinator.step.row_changes import RowChanges
 from gpsl.replica.coordinator.step.seals import Seals
 from gpsl.replica.coordinator.step.spans import Spans
-from gpsl.replica.coordinator.step.window import Phase
+from gpsl.replica.coordinator.step.window_state import (
+    WindowEvent,
+    WindowState,
+)
 from gpsl.replica.messages import trainer_messages as trainer
 from gpsl.replica.messages.gateway_messages import UnreadableResult
 from gpsl.sampling.draws import SLOT_DTYPE
@@ -81,7 +84,7 @@ class Leader:
 
     def answer_forward(self, window, clients=CLIENTS):
         for client in clients:
-            self.pipeline.windows[window].add_rows(client, 0)
+            self.pipeline.windows[window].rows.add_rows(client, 0)
 
     def finish_window(self, window, schedule=None):
         """Return the window's commit, which is not yet applied."""
@@ -90,7 +93,10 @@ class Leader:
         self.pipeline.handle_window_trained(trainer.WindowTrained(1, window))
         for client in CLIENTS:
             self.pipeline.windows[window].add_gradient(client, 0)
-        self.pipeline.windows[window].sum_key = DIGEST
+        if self.pipeline.windows[window].spec.trains_client:
+            self.pipeline.windows[window].apply_event(WindowEvent.SEAL_MATCHED)
+            self.pipeline.windows[window].apply_event(WindowEvent.KEY_REQUESTED)
+            self.pipeline.windows[window].add_sum_key(DIGEST)
         self.pipeline.send_ready_requests()
         reply = trainer.WindowFinished(
             1, window, 0.0, Blob(DIGEST, self.weights), Blob(DIGEST, b""), schedule
@@ -189,7 +195,7 @@ def test_unreadable_sample_costs_only_its_client_and_its_substitute():
     pipeline.revise_windows()
     assert [index for index, window in pipeline.windows.items() if window.missing_clients] == [2]
     window = pipeline.windows[2]
-    requests = [window.get_request(client, needs_rows=True) for client in window.missing_clients]
+    requests = [window.rows.get_request(client, needs_rows=True) for client in window.missing_clients]
     assert sum(len(request.positions) // 4 - request.first_row for request in requests) == 1
     assert [getattr(request, "window", None) for request in leader.trainer_requests] == [None, 0, 1]
 
@@ -237,7 +243,7 @@ def test_sample_that_is_unreadable_only_in_the_backward_pass_prevents_the_update
     pipeline.revise_windows()
     assert not pipeline.windows[0].add_gradient(1, 0)
     leader.advance_pipeline()
-    assert [window.phase for window in pipeline.windows.values()] == [Phase.FORWARD] * 2
+    assert [window.state for window in pipeline.windows.values()] == [WindowState.COLLECTING_ROWS] * 2
     assert type(leader.trainer_requests[-1]) is trainer.Restore and pipeline.training_pass == 2
     assert trainer.ApplyGradient not in map(type, leader.trainer_requests)
 
@@ -253,8 +259,12 @@ def test_trained_window_keeps_its_activations_if_the_arena_has_room(max_in_fligh
     apply_run_command(leader.run, commands.DeferClients([0], commands.Withdrawal(0, 1, 1)), b"")
     leader.pipeline.revise_windows()
     window = leader.pipeline.windows[0]
-    assert (window.phase, window.missing_clients, leader.pipeline.training_pass) == (Phase.FORWARD, {1}, 2)
-    assert len(CLIENTS) - window.get_request(1, needs_rows=True).first_row == row_count
+    assert (window.state, window.missing_clients, leader.pipeline.training_pass) == (
+        WindowState.COLLECTING_ROWS,
+        {1},
+        2,
+    )
+    assert len(CLIENTS) - window.rows.get_request(1, needs_rows=True).first_row == row_count
 
 
 def test_no_sum_is_readable_before_its_seal_commits_or_before_that_of_an_earlier_window():

@@ -13,7 +13,9 @@ from gpsl.ledger.state import ClientEntry
 from gpsl.protocol import client_messages as wire
 from gpsl.replica.coordinator.step.pipeline import Pipeline
 from gpsl.replica.coordinator.step.spans import FREED_BYTES_PER_TICK, Spans
-from gpsl.replica.coordinator.step.window import Phase
+from gpsl.replica.coordinator.step.window_state import (
+    WindowState,
+)
 from gpsl.replica.gateway.core import Gateway
 from gpsl.replica.messages import gateway_messages as local
 from gpsl.replica.messages import trainer_messages as trainer
@@ -62,7 +64,7 @@ class Replica(Leader):
             for index in indices:
                 while self.events[index]:
                     self._handle_event(index, self.events[index].popleft())
-            self.spans.end_other_attempts(self.pipeline.attempt)
+            self.spans.end_other_training_passes(self.pipeline.attempt)
             self.pipeline.send_ready_requests()
             if not any(self.commands[index] for index in indices):
                 return
@@ -114,7 +116,7 @@ def test_repeated_reply_does_not_alter_rows_in_training(replica):
     replica.send_rows(1, FAST, 2)
     replica.send_rows(1, FAST, 66)
     replica.run_gateways(SLOW, FAST)
-    assert replica.pipeline.windows[0].phase is Phase.TRAINING
+    assert replica.pipeline.windows[0].state is WindowState.TRAINING
     for gateway in (SLOW, FAST):  # A new session, at the same gateway and at another.
         replica.connect(0, gateway)
         replica.run_gateways(SLOW, FAST)
@@ -136,7 +138,7 @@ def test_client_that_moves_is_served_only_after_its_previous_gateway_has_stopped
     replica.send_rows(0, FAST, 66 if has_slow_gateway_written else 1)
     replica.send_rows(0, SLOW, 66)
     replica.run_gateways(SLOW, FAST)
-    assert (replica.pipeline.windows[0].phase, replica.read_rows()) == (Phase.TRAINING, [1, 2])
+    assert (replica.pipeline.windows[0].state, replica.read_rows()) == (WindowState.TRAINING, [1, 2])
 
 
 @pytest.mark.parametrize("slow_process", ["gateway", "trainer"])
@@ -145,9 +147,9 @@ def test_span_of_an_ended_attempt_is_reused_only_after_its_slowest_process(repli
     running_gateways = [FAST] if slow_process == "gateway" else [SLOW, FAST]
     replica.begin_next_attempt()
     replica.run_gateways(*running_gateways)
-    assert trainer.EndAttempt(1) in replica.trainer_requests
+    assert trainer.EndTrainingPass(1) in replica.trainer_requests
     if slow_process == "gateway":
-        replica.spans.handle_attempt_ended(1)
+        replica.spans.handle_training_pass_ended(1)
     replica.begin_next_attempt()
     replica.run_gateways(*running_gateways)
     assert replica.pipeline.windows[0].span.offset != first_offset
@@ -155,7 +157,7 @@ def test_span_of_an_ended_attempt_is_reused_only_after_its_slowest_process(repli
         replica.send_rows(0, SLOW, 66)  # It still serves the first attempt.
         assert replica.read_rows() == [0, 0]
     else:
-        replica.spans.handle_attempt_ended(1)
+        replica.spans.handle_training_pass_ended(1)
     replica.run_gateways(SLOW, FAST)
     replica.begin_next_attempt()
     replica.run_gateways(SLOW, FAST)

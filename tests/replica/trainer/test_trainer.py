@@ -121,7 +121,7 @@ class SplitRun:
         self.versions.append(memoryview(reply.weights.content))
         self.state = memoryview(reply.state.content)
         prefix_bytes = self.prefix.byte_count
-        assert (self.prefix.attempt, self.prefix.window) == (reply.attempt, reply.window)
+        assert (self.prefix.training_pass, self.prefix.window) == (reply.training_pass, reply.window)
         assert (
             prefix_bytes < len(self.state) and self.prefix.content[:prefix_bytes] == self.state[:prefix_bytes]
         )

@@ -14,10 +14,13 @@ from gpsl.replica.coordinator.operator import operations
 from gpsl.replica.coordinator.proposer import Proposer
 from gpsl.replica.coordinator.run_leader import RunLeader
 from gpsl.replica.coordinator.step import seals
+from gpsl.replica.coordinator.step.client_rows import ClientRows
 from gpsl.replica.coordinator.step.pipeline import Pipeline
 from gpsl.replica.coordinator.step.row_changes import RowChanges
 from gpsl.replica.coordinator.step.seals import Seals
-from gpsl.replica.coordinator.step.window import Phase, Window
+from gpsl.replica.coordinator.step.window_state import (
+    WindowState,
+)
 from gpsl.replica.gateway.windows import GatewayWindow
 from gpsl.replica.messages.gateway_messages import ChainExtended
 from gpsl.sampling import deferral
@@ -88,8 +91,12 @@ def commit_without_one_gradient(monkeypatch):
     def advance_without_last_gradient(self):
         for window in self.windows.values():
             is_late = self._environment.get_time() > window.phase_started_at + 0.5
-            if is_late and window.phase is Phase.BACKWARD and len(window.missing_clients) == 1:
-                window.missing_clients.clear()
+            if (
+                is_late
+                and window.state is WindowState.COLLECTING_GRADIENTS
+                and len(window.missing_clients) == 1
+            ):
+                window._remove_missing_gradient(*window.missing_clients)
         advance(self)
 
     monkeypatch.setattr(Pipeline, "send_ready_requests", advance_without_last_gradient)
@@ -148,7 +155,7 @@ def keep_sample_errors_after_their_drop(monkeypatch):
         self.errors = errors
 
     monkeypatch.setattr(sample_reports.SampleReports, "_drop_samples", drop_and_keep_samples)
-    monkeypatch.setattr(Window, "computes_sample", lambda *_: True)
+    monkeypatch.setattr(ClientRows, "computes_sample", lambda *_: True)
 
 
 def commit_window_with_unreadable_backward_pass(monkeypatch):
@@ -158,8 +165,9 @@ def commit_window_with_unreadable_backward_pass(monkeypatch):
 
     def handle_forward_pass_only(self, pipeline, event, now):
         window = pipeline.get_window(event.attempt, event.window)
-        if window and window.phase is Phase.BACKWARD:
-            window.missing_clients.discard(event.client)
+        if window and window.state is WindowState.COLLECTING_GRADIENTS:
+            if event.client in window.missing_clients:
+                window._remove_missing_gradient(event.client)
         else:
             handle_report(self, pipeline, event, now)
 
@@ -168,7 +176,7 @@ def commit_window_with_unreadable_backward_pass(monkeypatch):
 
 def await_client_with_unreadable_samples(monkeypatch):
     """The window gets no substitute, and still lacks the reply of the client that reported the samples."""
-    monkeypatch.setattr(Window, "computes_sample", lambda *_: False)
+    monkeypatch.setattr(ClientRows, "computes_sample", lambda *_: False)
 
 
 def fill_holes_with_moved_samples(monkeypatch):

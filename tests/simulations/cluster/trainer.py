@@ -32,7 +32,7 @@ class HashTrainer:
         self.fails_next_window = False
         self._send = send
         self._has_validation = has_validation
-        self._attempt = None
+        self._training_pass = None
         self._trained_windows = deque()
 
     def handle_request(self, request):
@@ -40,14 +40,14 @@ class HashTrainer:
             self._run_request(request)
         except BlobError as error:
             is_evaluation = isinstance(request, messages.BeginEvaluation)
-            self._attempt = self._attempt if is_evaluation else None
-            request_id = request.evaluation_id if is_evaluation else request.attempt
+            self._training_pass = self._training_pass if is_evaluation else None
+            request_id = request.evaluation_id if is_evaluation else request.training_pass
             self._send(messages.StateUnreadable(request_id, str(error)))
 
     def _run_request(self, request):
         match request:
             case messages.Prepare():
-                self._attempt, self._training = None, request.settings.training
+                self._training_pass, self._training = None, request.settings.training
                 self._send(
                     messages.Prepared(
                         request.run_id,
@@ -58,36 +58,38 @@ class HashTrainer:
                     )
                 )
             case messages.Initialize():
-                self._attempt = None
+                self._training_pass = None
                 state = model.encode_values(*model.build_initial_state(self._training.seed))
                 if request.initial_weights_digest:
                     state = self._read_blob(request.initial_weights_digest)
                 schedule = model.choose_schedule(self._training.seed, *model.decode_values(state))
                 if request.pipeline.trial:
                     schedule = replace(schedule or self._get_configured_schedule(), awaits_verdict=True)
-                self._send(messages.Initialized(request.attempt, *build_blobs(state), schedule))
+                self._send(messages.Initialized(request.training_pass, *build_blobs(state), schedule))
             case messages.Restore():
-                self._attempt, self._has_trial = request.attempt, request.plan.pipeline.trial
+                self._training_pass, self._has_trial = request.training_pass, request.plan.pipeline.trial
                 self._client_weight, self._server_weight = model.decode_values(
                     self._read_blob(request.state_digest)
                 )
                 self._trained_windows.clear()
-            case messages.EndAttempt():
-                self._attempt = None if request.attempt == self._attempt else self._attempt
-                self._send(messages.AttemptEnded(request.attempt))
+            case messages.EndTrainingPass():
+                self._training_pass = (
+                    None if request.training_pass == self._training_pass else self._training_pass
+                )
+                self._send(messages.TrainingPassEnded(request.training_pass))
             case messages.TrainWindow() | messages.ApplyGradient() if (
-                self.fails_next_window and self._attempt
+                self.fails_next_window and self._training_pass
             ):
-                self._send(messages.TrainerFailed(self._attempt, INJECTED_ERROR))
-                self.fails_next_window, self._attempt = False, None
-            case messages.TrainWindow() if request.attempt == self._attempt:
+                self._send(messages.TrainerFailed(self._training_pass, INJECTED_ERROR))
+                self.fails_next_window, self._training_pass = False, None
+            case messages.TrainWindow() if request.training_pass == self._training_pass:
                 self._train_window(request)
-            case messages.ApplyGradient() if request.attempt == self._attempt:
+            case messages.ApplyGradient() if request.training_pass == self._training_pass:
                 try:
                     self._finish_window(request)
                 except GradientRangeError as error:
-                    self._send(messages.GradientOutOfRange(request.attempt, error.exponents))
-                    self._attempt = None
+                    self._send(messages.GradientOutOfRange(request.training_pass, error.exponents))
+                    self._training_pass = None
                 except GpslError as error:
                     raise SafetyViolation(f"window {request.window}: {error}") from error
             case messages.BeginEvaluation():
@@ -123,7 +125,7 @@ class HashTrainer:
         if request.trains_client:
             buffer.activation_gradients.view("<f4")[:, 0] = gradients
         checksums = input_checksum, buffer.compute_gradient_checksum(batch_size)
-        self._send(messages.WindowTrained(request.attempt, request.window, *checksums))
+        self._send(messages.WindowTrained(request.training_pass, request.window, *checksums))
 
     def _finish_window(self, request):
         trained, server_weight, step_count = self._trained_windows.popleft()
@@ -148,11 +150,13 @@ class HashTrainer:
                 case "failed":
                     schedule = WindowSchedule(1, 1, reason="injected failure of the trial", abandons_run=True)
                 case "diverged":
-                    self._send(messages.TrainerFailed(self._attempt, "injected divergence", fails_trial=True))
-                    self._attempt = None
+                    self._send(
+                        messages.TrainerFailed(self._training_pass, "injected divergence", fails_trial=True)
+                    )
+                    self._training_pass = None
                     return
-        self._send(messages.StatePrefix(request.attempt, window, state, 4))
-        self._send(messages.WindowFinished(request.attempt, window, 0.0, *build_blobs(state), schedule))
+        self._send(messages.StatePrefix(request.training_pass, window, state, 4))
+        self._send(messages.WindowFinished(request.training_pass, window, 0.0, *build_blobs(state), schedule))
 
     def _finish_evaluation(self, request):
         clients = [

@@ -106,8 +106,8 @@ class Coordinator:
             self._report_health()
         elif isinstance(reply, trainer.TrainerFailed):
             self._handle_trainer_failure(reply)
-        elif isinstance(reply, trainer.AttemptEnded):
-            self.spans.handle_attempt_ended(reply.attempt)
+        elif isinstance(reply, trainer.TrainingPassEnded):
+            self.spans.handle_training_pass_ended(reply.training_pass)
         else:
             self.leadership.call_run_leader(lambda leader: handle_trainer_reply(leader, reply))
 
@@ -186,8 +186,9 @@ class Coordinator:
             broadcast_command(self._environment, roster)
             self.certificates.store_revocations(revocations)
         if run and run.run_id != self.task.run_id:
-            self.task.begin_preparation(run)
+            request = self.task.begin_preparation(run)
             self._report_health()
+            self._environment.send_to_trainer(request)
         if self.task.describe_build_problem():
             if self.leadership.run_leader:
                 self.leadership.end_run_leadership()
@@ -201,7 +202,7 @@ class Coordinator:
             self.task.record_build(proposer)
             self.leadership.call_run_leader(RunLeader.process_changes)
         pipeline = self.leadership.run_leader and self.leadership.run_leader.pipeline
-        self.spans.end_other_attempts(pipeline.training_pass if pipeline else None)
+        self.spans.end_other_training_passes(pipeline.training_pass if pipeline else None)
         is_evaluating = bool(self.leadership.run_leader and self.leadership.run_leader.evaluation)
         if self._was_evaluating and not is_evaluating:
             self._environment.send_to_trainer(trainer.EndEvaluation())
@@ -254,13 +255,13 @@ class Coordinator:
         if failure.is_device_error and (run := self.state.run):
             is_repeated = self._last_device_error == (run.run_id, run.step_count)
             self._last_device_error = run.run_id, run.step_count
-            if not is_repeated or failure.attempt is not None:  # A new process would repeat `Prepare`.
+            if not is_repeated or failure.training_pass is not None:  # A new process would repeat `Prepare`.
                 self.health.handle_device_error(failure.detail)
             if not is_repeated:
                 return
         if failure.run_id not in (None, self.task.run_id):
             return  # A replay of the ledger has passed that run.
-        if failure.attempt is None:
+        if failure.training_pass is None:
             self.task.handle_prepare_error(failure.detail)
         else:
             self.leadership.call_run_leader(lambda leader: handle_trainer_reply(leader, failure))
@@ -305,7 +306,8 @@ class Coordinator:
         self.certificates.add_revocations(revocations)
         self._is_roster_stale = True
         if self.leadership.proposer and self.certificates.restore_revocations(self.leadership.proposer):
-            self.leadership.end_run_leadership()  # The windows in flight may have rows from a revoked certificate.
+            # The windows in flight may have rows from a revoked certificate.
+            self.leadership.end_run_leadership()
             exclude_revoked_clients(self.leadership.proposer, None)
 
     def _apply_entry(self, entry: consensus.Entry) -> None:

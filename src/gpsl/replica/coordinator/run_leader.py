@@ -28,7 +28,9 @@ from gpsl.replica.coordinator.proposer import Proposer
 from gpsl.replica.coordinator.step.pipeline import Pipeline
 from gpsl.replica.coordinator.step.row_changes import RowChanges
 from gpsl.replica.coordinator.step.spans import Spans
-from gpsl.replica.coordinator.step.window import Phase
+from gpsl.replica.coordinator.step.window_state import (
+    TRAINER_STATES,
+)
 from gpsl.replica.messages import gateway_messages as local
 from gpsl.replica.messages import trainer_messages as trainer
 from gpsl.schedule.speed import SpeedMeter
@@ -132,7 +134,7 @@ class RunLeader:
         now = self.environment.get_time()
         if evaluation := self._get_blocking_evaluation():
             return evaluation.get_awaited_clients(), now - evaluation.started_at
-        if self.pipeline and (window := self.pipeline.get_keyless_window()):
+        if self.pipeline and (window := self.pipeline.get_window_awaiting_key()):
             return {window.key_holder}, now - window.phase_started_at
         if self.pipeline and (window := self.pipeline.get_blocking_window()):
             return window.missing_clients, now - window.phase_started_at
@@ -187,7 +189,7 @@ class RunLeader:
         if self.resumes_at:
             self.membership.presence.expect_all_clients()
         windows = self.pipeline.windows.values() if self.pipeline else ()
-        is_trainer_busy = any(window.phase in (Phase.TRAINING, Phase.UPDATING) for window in windows)
+        is_trainer_busy = any(window.state in TRAINER_STATES for window in windows)
         self.activity.handle_tick(() if is_trainer_busy else self.find_awaited_clients()[0])
         self.admissions.handle_tick(now)
         self.membership.timers.propose_record(self.proposer, self.membership.presence.offline_clients)

@@ -3,7 +3,11 @@
 from gpsl.errors import PASS_MISMATCH, SAMPLE_LIST_CHANGED
 from gpsl.protocol import client_messages as wire
 from gpsl.replica.coordinator.run_leader import RunLeader
-from gpsl.replica.coordinator.step.window import Phase, Window
+from gpsl.replica.coordinator.step.window import Window
+from gpsl.replica.coordinator.step.window_state import (
+    MASKED_STATES,
+    WindowState,
+)
 from gpsl.replica.messages import gateway_messages as local
 from gpsl.source_code import CODE_MISMATCH
 
@@ -22,7 +26,7 @@ def handle_session_event(leader: RunLeader, gateway: int, event: local.SessionEv
             if leader.pipeline and (window := leader.pipeline.add_gradient(event, gateway)):
                 _record_reply(leader, window, event.client)
                 leader.membership.problems.pop(event.client, None)
-                if event.checksums != window.checksums[event.client]:
+                if event.checksums != window.rows.checksums[event.client]:
                     leader.membership.report_problem(event.client, RESTART_MISMATCH, is_outage=True)
                     leader.discard_speculation()
         case local.NonFiniteGradients() if (
@@ -54,7 +58,9 @@ def handle_session_event(leader: RunLeader, gateway: int, event: local.SessionEv
 def _record_reply(leader: RunLeader, window: Window, client: int) -> None:
     leader.membership.timers.record_progress(client)
     duration_s = leader.environment.get_time() - window.phase_started_at
-    leader.speed_meter.clients.add_reply(window.spec.window, client, window.count_rows(client), duration_s)
+    leader.speed_meter.clients.add_reply(
+        window.spec.window, client, window.rows.count_rows(client), duration_s
+    )
 
 
 def _open_session(leader: RunLeader, gateway: int, event: local.SessionOpened) -> None:
@@ -90,8 +96,8 @@ def _has_masks_in_flight(leader: RunLeader, client: int) -> bool:
     """Return whether an incomplete gradient sum depends on the masking key of `client`."""
     windows = leader.pipeline.windows.values() if leader.pipeline else ()
     return any(
-        w.phase is Phase.BACKWARD
-        and (client in w.assignments if w.missing_clients else client == w.key_holder and not w.sum_key)
+        (w.state is WindowState.COLLECTING_GRADIENTS and client in w.rows.assignments)
+        or (w.state in MASKED_STATES and client == w.key_holder)
         for w in windows
     )
 

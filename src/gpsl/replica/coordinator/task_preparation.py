@@ -48,10 +48,11 @@ class TaskPreparation:
         self._trainer_build: commands.Build | None = None
         self._handover_deadline: float | None = None
 
-    def begin_preparation(self, run: RunState) -> None:
+    def begin_preparation(self, run: RunState) -> trainer.Prepare:
+        """Discard the loaded Task, and return the request that the caller must send to the trainer."""
         self.run_id, self.prepared, self.prepare_error = run.run_id, None, ""
         self._training = run.settings.training
-        self._environment.send_to_trainer(trainer.Prepare(run.run_id, run.settings))
+        return trainer.Prepare(run.run_id, run.settings)
 
     def invalidate_preparation(self) -> None:
         """Make the coordinator call `begin_preparation` again."""

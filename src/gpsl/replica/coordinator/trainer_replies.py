@@ -9,13 +9,15 @@ from gpsl.storage.blobs import BlobError
 
 def handle_trainer_reply(leader: RunLeader, reply: trainer.TrainerReply) -> None:
     pipeline, initialization = leader.pipeline, leader.opener.initialization
-    attempt = pipeline.training_pass if pipeline else initialization.attempt if initialization else None
+    training_pass = (
+        pipeline.training_pass if pipeline else initialization.training_pass if initialization else None
+    )
     match reply:
-        case trainer.WindowTrained() if pipeline and reply.attempt == attempt:
+        case trainer.WindowTrained() if pipeline and reply.training_pass == training_pass:
             pipeline.handle_window_trained(reply)
-        case trainer.StatePrefix() if pipeline and reply.attempt == attempt:
+        case trainer.StatePrefix() if pipeline and reply.training_pass == training_pass:
             leader.proposer.replicate_prefix(_build_prefix_id(reply), reply.content, reply.byte_count)
-        case trainer.WindowFinished() if pipeline and reply.attempt == attempt:
+        case trainer.WindowFinished() if pipeline and reply.training_pass == training_pass:
             if reply.schedule and reply.schedule.abandons_run:
                 leader.proposer.propose(plan_successor(leader.run, reply.schedule.reason))
                 return
@@ -28,7 +30,7 @@ def handle_trainer_reply(leader: RunLeader, reply: trainer.TrainerReply) -> None
             )
             if leader.run.is_paused:  # The later windows opened before the operator set `pause_step`.
                 leader.discard_speculation()
-        case trainer.GradientOutOfRange() if pipeline and reply.attempt == attempt:
+        case trainer.GradientOutOfRange() if pipeline and reply.training_pass == training_pass:
             leader.discard_speculation()
             if not leader.run.is_finished:
                 leader.proposer.propose(commands.RescaleGradients(reply.exponents))
@@ -38,9 +40,9 @@ def handle_trainer_reply(leader: RunLeader, reply: trainer.TrainerReply) -> None
             kept_checkpoints = (*leader.committed_run.checkpoints, leader.committed_run.latest_checkpoint)
             if leader.evaluation and leader.evaluation.checkpoint not in kept_checkpoints:
                 leader.evaluation = None  # `keep_checkpoints` has released its state.
-            if reply.request_id in (attempt, leader.evaluation and leader.evaluation.evaluation_id):
+            if reply.request_id in (training_pass, leader.evaluation and leader.evaluation.evaluation_id):
                 raise BlobError(reply.detail)  # The replica's restart repairs the blob.
-        case trainer.TrainerFailed() if attempt is not None and reply.attempt == attempt:
+        case trainer.TrainerFailed() if training_pass is not None and reply.training_pass == training_pass:
             if reply.fails_trial and pipeline:  # No schedule affects the initial state.
                 leader.proposer.propose(plan_successor(leader.run, reply.detail))
             else:
@@ -55,4 +57,4 @@ def handle_trainer_reply(leader: RunLeader, reply: trainer.TrainerReply) -> None
 
 
 def _build_prefix_id(reply: trainer.StatePrefix | trainer.WindowFinished) -> bytes:
-    return b"%d/%d" % (reply.attempt, reply.window)
+    return b"%d/%d" % (reply.training_pass, reply.window)

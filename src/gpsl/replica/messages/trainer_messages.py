@@ -40,7 +40,7 @@ class Prepare(Message):
 
 
 class Initialize(Message):
-    attempt: int
+    training_pass: int
     pipeline: PipelineSettings
     total_steps: int
     initial_weights_digest: bytes | None
@@ -49,21 +49,21 @@ class Initialize(Message):
 class Restore(Message):
     """Discard all speculative work and continue from a committed state."""
 
-    attempt: int
+    training_pass: int
     plan: RunPlan
     state_digest: bytes
 
 
-class EndAttempt(Message):
-    """Answered with `AttemptEnded`, after which the trainer never touches the attempt's spans."""
+class EndTrainingPass(Message):
+    """Answered with `TrainingPassEnded`, after which the trainer never touches the training pass's spans."""
 
-    attempt: int
+    training_pass: int
 
 
 class TrainWindow(Message):
     """Run a window's server-side steps, and replace its activations with their gradients."""
 
-    attempt: int
+    training_pass: int
     window: int
     completed_steps: int
     span: WindowSpan
@@ -80,7 +80,7 @@ class TrainWindow(Message):
 class ApplyGradient(Message):
     """Finish a window: run its client-side step, if any, with the sum of its clients' gradients."""
 
-    attempt: int
+    training_pass: int
     window: int
     sum_indices: list[int]
     """The gateways that have written a partial sum into the window's span."""
@@ -149,7 +149,7 @@ class Prepared(Message):
 
 
 class Initialized(Message):
-    attempt: int
+    training_pass: int
     weights: Blob
     state: Blob
     schedule: WindowSchedule | None = None
@@ -157,7 +157,7 @@ class Initialized(Message):
 
 
 class WindowTrained(Message):
-    attempt: int
+    training_pass: int
     window: int
     input_checksum: bytes = b""
     gradient_checksum: bytes = b""
@@ -167,14 +167,14 @@ class WindowTrained(Message):
 class StatePrefix(Message):
     """The first `byte_count` bytes of the window's state, which are known before its backward phase ends."""
 
-    attempt: int
+    training_pass: int
     window: int
     content: Content
     byte_count: int
 
 
 class WindowFinished(Message):
-    attempt: int
+    training_pass: int
     window: int
     mean_loss: float
     weights: Blob
@@ -196,26 +196,26 @@ class TrainerHeartbeat(Message):
 
 
 class GradientOutOfRange(Message):
-    """The attempt has ended at an `ApplyGradient` whose sum needs other units."""
+    """The training pass has ended at an `ApplyGradient` whose sum needs other units."""
 
-    attempt: int
+    training_pass: int
     exponents: tuple[int, ...]
 
 
-class AttemptEnded(Message):
-    attempt: int
+class TrainingPassEnded(Message):
+    training_pass: int
 
 
 class StateUnreadable(Message):
     """The blob that a request names is corrupt, or has been deleted because the request is obsolete."""
 
     request_id: int
-    """The attempt or the evaluation."""
+    """The training pass or the evaluation."""
     detail: str
 
 
 class TrainerFailed(Message):
-    attempt: int | None
+    training_pass: int | None
     """None if `Prepare` failed."""
     detail: str
     is_device_error: bool = False
@@ -254,7 +254,7 @@ TrainerRequest = (
     Prepare
     | Initialize
     | Restore
-    | EndAttempt
+    | EndTrainingPass
     | TrainWindow
     | ApplyGradient
     | EvaluationRequest
@@ -267,7 +267,7 @@ TrainerReply = (
     | StatePrefix
     | WindowFinished
     | GradientOutOfRange
-    | AttemptEnded
+    | TrainingPassEnded
     | StateUnreadable
     | TrainerFailed
     | TrainerHeartbeat

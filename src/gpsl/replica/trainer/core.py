@@ -60,7 +60,7 @@ class Trainer:
         self._device = device
         self._send = send
         self._run_id: bytes | None = None
-        self._attempt: int | None = None
+        self._training_pass: int | None = None
         self._jobs: deque[Iterator[None]] = deque()
         self._pending: dict[int, _PendingWindow] = {}
         self._step_error: BaseException | None = None
@@ -82,26 +82,26 @@ class Trainer:
         try:
             match request:
                 case messages.Prepare():
-                    self._begin_attempt(None)
+                    self._begin_training_pass(None)
                     self._prepare(request)
                 case messages.Initialize():
-                    self._begin_attempt(request.attempt)
+                    self._begin_training_pass(request.training_pass)
                     self._initialize(request)
                 case messages.Restore():
-                    self._begin_attempt(request.attempt)
+                    self._begin_training_pass(request.training_pass)
                     self._restore_state(request)
-                case messages.EndAttempt():
-                    if request.attempt == self._attempt:
-                        self._begin_attempt(None)
-                    self._send(messages.AttemptEnded(request.attempt))
+                case messages.EndTrainingPass():
+                    if request.training_pass == self._training_pass:
+                        self._begin_training_pass(None)
+                    self._send(messages.TrainingPassEnded(request.training_pass))
                 case messages.TrainWindow():
                     if request.repeats_weights:
                         request.weights = self._last_weights
                     self._last_weights = request.weights
-                    if request.attempt == self._attempt and not self._step_error:
+                    if request.training_pass == self._training_pass and not self._step_error:
                         self._jobs.append(self._train_window(request))
                 case messages.ApplyGradient():
-                    if request.attempt == self._attempt:
+                    if request.training_pass == self._training_pass:
                         self._finish_window(request)
                         if self._step_error:
                             self._handle_step_error(self._step_error)
@@ -111,15 +111,15 @@ class Trainer:
                 case _:
                     self._send(self._evaluator.handle_request(request, self._read_blob))
         except BlobError as error:
-            assert self._attempt is not None
-            self._send(messages.StateUnreadable(self._attempt, str(error)))
-            self._begin_attempt(None)
+            assert self._training_pass is not None
+            self._send(messages.StateUnreadable(self._training_pass, str(error)))
+            self._begin_training_pass(None)
         except GradientRangeError as error:
-            assert self._attempt is not None
-            self._send(messages.GradientOutOfRange(self._attempt, error.exponents))
-            self._begin_attempt(None)
+            assert self._training_pass is not None
+            self._send(messages.GradientOutOfRange(self._training_pass, error.exponents))
+            self._begin_training_pass(None)
         except BaseException as error:
-            self._fail_attempt(error)
+            self._fail_training_pass(error)
 
     def run_next_step(self) -> None:
         try:
@@ -135,22 +135,22 @@ class Trainer:
             self._step_error = error
             self._jobs.clear()
         else:
-            self._fail_attempt(error)
+            self._fail_training_pass(error)
 
-    def _begin_attempt(self, attempt: int | None) -> None:
-        self._attempt, self._step_error = attempt, None
+    def _begin_training_pass(self, training_pass: int | None) -> None:
+        self._training_pass, self._step_error = training_pass, None
         self._jobs.clear()
         self._pending.clear()
 
-    def _fail_attempt(self, error: BaseException) -> None:
+    def _fail_training_pass(self, error: BaseException) -> None:
         is_device_error = not self._is_device_usable()
         fails_trial = isinstance(error, DivergenceError) and self._engine.client_updater.is_in_trial
         self._send(
             messages.TrainerFailed(
-                self._attempt, describe_exception(error), is_device_error, fails_trial, self._run_id
+                self._training_pass, describe_exception(error), is_device_error, fails_trial, self._run_id
             )
         )
-        self._begin_attempt(None)
+        self._begin_training_pass(None)
 
     def _is_device_usable(self) -> bool:
         """The exception's type does not tell: cuBLAS reports a sticky CUDA error as a `RuntimeError`."""
@@ -172,7 +172,7 @@ class Trainer:
         self._engine.initialize_state(request.pipeline, request.total_steps, initial_weights)
         schedule = self._engine.client_updater.get_schedule(0)
         build_blobs = self._complete_state(self._begin_state())
-        self._send(lambda: messages.Initialized(request.attempt, *build_blobs(), schedule))
+        self._send(lambda: messages.Initialized(request.training_pass, *build_blobs(), schedule))
 
     def _restore_state(self, request: messages.Restore) -> None:
         self._restore_request = request
@@ -198,7 +198,9 @@ class Trainer:
 
         def report_gradients(_: object) -> None:
             checksum = buffer.compute_gradient_checksum(self._settings.training.batch_size)
-            self._send(messages.WindowTrained(request.attempt, request.window, input_checksum, checksum))
+            self._send(
+                messages.WindowTrained(request.training_pass, request.window, input_checksum, checksum)
+            )
 
         batches = self._engine.server_trainer.decode_batches(
             activations,
@@ -214,7 +216,7 @@ class Trainer:
         step_s = (time.perf_counter() - started_at) / trained.position.step_count
 
         def send_prefix(content: Content, byte_count: int) -> None:
-            self._send(messages.StatePrefix(request.attempt, request.window, content, byte_count))
+            self._send(messages.StatePrefix(request.training_pass, request.window, content, byte_count))
 
         # The replicas keep one prefix, so only the next window to commit sends its own.
         is_next = request.trains_client and not self._pending
@@ -223,7 +225,7 @@ class Trainer:
             trained, state, request.trains_client, buffer.gradient_sums, step_s
         )
         if not request.trains_client:
-            self._send(messages.WindowTrained(request.attempt, request.window))
+            self._send(messages.WindowTrained(request.training_pass, request.window))
 
     def _finish_window(self, request: messages.ApplyGradient) -> None:
         pending, gradients = self._pending.pop(request.window), None
@@ -237,7 +239,7 @@ class Trainer:
         build_blobs, mean_loss = self._complete_state(pending.state), pending.trained.mean_loss
         self._send(
             lambda: messages.WindowFinished(
-                request.attempt, request.window, mean_loss, *build_blobs(), schedule, pending.step_s
+                request.training_pass, request.window, mean_loss, *build_blobs(), schedule, pending.step_s
             )
         )
 

@@ -31,7 +31,7 @@ RECOUNT_HEARTBEATS = 3
 
 
 class PendingInitialization(NamedTuple):
-    attempt: int
+    training_pass: int
     layout: Layout
     settings: PipelineSettings
     total_steps: int
@@ -151,7 +151,7 @@ class EpochOpener:
             self._membership.boundary_failures.clear()
 
     def handle_initialized(self, reply: trainer.Initialized) -> None:
-        if self.initialization is None or reply.attempt != self.initialization.attempt:
+        if self.initialization is None or reply.training_pass != self.initialization.training_pass:
             return
         _, layout, settings, total_steps = self.initialization
         self.initialization = None
@@ -193,6 +193,6 @@ class EpochOpener:
             self._fail_run(str(error))
             return
         digest = self._run.initial_weights_digest
-        attempt = next(self._proposer.ids)
-        self.initialization = PendingInitialization(attempt, layout, settings, total_steps)
-        self._environment.send_to_trainer(trainer.Initialize(attempt, settings, total_steps, digest))
+        training_pass = next(self._proposer.ids)
+        self.initialization = PendingInitialization(training_pass, layout, settings, total_steps)
+        self._environment.send_to_trainer(trainer.Initialize(training_pass, settings, total_steps, digest))

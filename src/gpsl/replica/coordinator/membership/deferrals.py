@@ -11,7 +11,6 @@ from gpsl.replica.coordinator.membership.sessions import Sessions
 from gpsl.replica.coordinator.membership.timeouts import ClientTimers
 from gpsl.replica.coordinator.step.pipeline import Pipeline
 from gpsl.replica.coordinator.step.row_changes import RowChanges
-from gpsl.replica.coordinator.step.window import Phase
 from gpsl.sampling.deferral import may_defer_client
 
 SUSPECT_HEARTBEATS = 1.5
@@ -42,10 +41,7 @@ class Deferrals:
         suspects = timers.find_silent_clients(
             clients, SUSPECT_HEARTBEATS * get_heartbeat_interval_s(cluster.departure_timeout_s)
         )
-        pipeline.awaits_silent_client = any(
-            window.phase is Phase.BACKWARD and not window.missing_clients.isdisjoint(suspects)
-            for window in pipeline.windows.values()
-        )
+        pipeline.set_silent_clients(suspects)
         sessions = self._sessions  # The change itself may abort a session, which must not postpone it.
         connecting_clients = {
             c for c in suspects if c in sessions.aborted_clients or not sessions.has_joined(c)

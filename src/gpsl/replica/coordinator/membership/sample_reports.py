@@ -25,7 +25,10 @@ from gpsl.replica.coordinator.membership.drop_guard import (
 from gpsl.replica.coordinator.membership.session_arbiter import SessionArbiter
 from gpsl.replica.coordinator.step.pipeline import Pipeline
 from gpsl.replica.coordinator.step.row_changes import RowChanges
-from gpsl.replica.coordinator.step.window import Phase, Window
+from gpsl.replica.coordinator.step.window import Window
+from gpsl.replica.coordinator.step.window_state import (
+    WindowState,
+)
 from gpsl.replica.messages import gateway_messages as local
 
 logger = logging.getLogger(__name__)
@@ -39,7 +42,7 @@ MAX_COINCIDENTAL_RANGE = 16
 @dataclasses.dataclass
 class _HeldReport:
     window: Window
-    phase: Phase
+    state: WindowState
     reported_at: float
     is_outage: bool
     outage_duration_s: float = 0.0
@@ -125,7 +128,7 @@ class SampleReports:
             (client, index): held
             for (client, index), held in self._held.items()
             if index in pipeline.windows
-            and held.window.phase is held.phase
+            and held.window.state is held.state
             and client in held.window.missing_clients
         }
         for (client, _), held in self._held.items():
@@ -159,7 +162,7 @@ class SampleReports:
             self._hold_report(window, client, now)
             return
         if run.is_evaluation_due(window.spec.completed_steps):
-            held = _HeldReport(window, window.phase, now, is_outage=False, awaits_evaluation=True)
+            held = _HeldReport(window, window.state, now, is_outage=False, awaits_evaluation=True)
             self._held[client, window.spec.window] = held  # No progress: earlier work may need the client.
             return
         head_allocation = run.opening.allocations[client] if run.opening else None
@@ -185,7 +188,9 @@ class SampleReports:
         if self._head_error:
             self._changes.submit_change(self._drop_samples)
         elif all(
-            w.phase is Phase.FORWARD and not self._run.get_seal(w.spec.window) and w.uses_sample(*sample)
+            w.state is WindowState.COLLECTING_ROWS
+            and not self._run.get_seal(w.spec.window)
+            and w.uses_sample(*sample)
             for w, *sample in self.errors
         ):
             self._drop_samples(min(window.spec.window for window, _, _ in self.errors))
@@ -212,7 +217,7 @@ class SampleReports:
                 run.epoch
                 and run.epoch.schedule.is_active[client]
                 and window.spec.window >= run.window_count  # Or else a repeated request has read the sample.
-                and window.computes_sample(client, position)
+                and window.rows.computes_sample(client, position)
             ):
                 groups.setdefault((client, detail), set()).add(position)
         self.errors, self._head_error = {}, None
@@ -244,7 +249,7 @@ class SampleReports:
         """The client has answered, so it does not time out."""
         self._membership.timers.record_progress(client)
         self._retry_times.setdefault(client, now + self._retry_interval_s)
-        held = _HeldReport(window, window.phase, now, is_outage)
+        held = _HeldReport(window, window.state, now, is_outage)
         earlier = self._held.get((client, window.spec.window))
         if is_outage and earlier and earlier.is_outage:
             gap_s = min(now - earlier.reported_at, 2 * self._retry_interval_s)

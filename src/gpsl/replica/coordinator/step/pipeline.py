@@ -25,8 +25,13 @@ from gpsl.protocol.fixed_point import GradientFormat
 from gpsl.replica.coordinator.environment import Environment, broadcast_command
 from gpsl.replica.coordinator.membership.sessions import Sessions
 from gpsl.replica.coordinator.step.spans import Spans
-from gpsl.replica.coordinator.step.window import Phase, Window, has_same_rows
+from gpsl.replica.coordinator.step.window import Window, has_same_rows
 from gpsl.replica.coordinator.step.window_requests import WindowRequests
+from gpsl.replica.coordinator.step.window_state import (
+    MASKED_STATES,
+    WindowEvent,
+    WindowState,
+)
 from gpsl.replica.messages import gateway_messages as local
 from gpsl.replica.messages import trainer_messages as trainer
 from gpsl.replica.messages.window_buffer import WindowShape, WindowSpan
@@ -65,11 +70,10 @@ class Pipeline:
         self.remaining_samples = run.get_remaining_samples()
         """The epoch's usable samples after `cursor`, which is the end of the last opened window."""
         self.is_boundary = run.opening is not None
-        self.needs_slots = self.awaits_silent_client = False
-        self.is_held = False
-        """While a change of rows waits, no further window trains."""
-        self.has_stale_cursor = False
-        """A row change has committed since `cursor` was computed. No window opens until `revise_windows`."""
+        self.needs_slots = False
+        self._awaits_silent_client = False
+        self._is_training_suspended = False
+        self._has_stale_cursor = False
         self.requests = WindowRequests(self.windows, self.attempt, environment, sessions, spans)
         self._ids = ids
         self._run = run
@@ -107,6 +111,10 @@ class Pipeline:
         return self.requests.training_pass
 
     @property
+    def is_training_suspended(self) -> bool:
+        return self._is_training_suspended
+
+    @property
     def is_updating(self) -> bool:
         window = self.windows.get(self._next_to_update)
         return self._next_to_update - 1 in self.windows or bool(window and window.sum_key)
@@ -114,16 +122,16 @@ class Pipeline:
     def iterate_masked_windows(self) -> Iterator[Window]:
         """Yield the oldest windows that lack only the key of their sum."""
         for index, window in self.windows.items():
-            if not window.sum_key:
-                if not (window.spec.trains_client and self._find_complete_window(index, Phase.BACKWARD)):
-                    return
+            if window.state in MASKED_STATES and index < self._first_suspended_window:
                 yield window
+            elif not window.sum_key:
+                return
 
     def get_blocking_window(self) -> Window | None:
         """Return the oldest window that lacks activations or weight gradients."""
         return next((window for window in self.windows.values() if window.missing_clients), None)
 
-    def get_keyless_window(self) -> Window | None:
+    def get_window_awaiting_key(self) -> Window | None:
         """Return the oldest window, if it waits only for its key holder."""
         window = next(self.iterate_masked_windows(), None)
         return window if window and self._run.matches_seal(window.seal) else None
@@ -132,7 +140,7 @@ class Pipeline:
         """Consider only `window_indices`, unless it is empty."""
         indices = self.windows.keys() & window_indices if window_indices else self.windows.keys()
         clients = self.find_overdue_clients() if self._next_to_train in indices else set()
-        if (window := self.get_keyless_window()) and (
+        if (window := self.get_window_awaiting_key()) and (
             self._run.get_seal(window.spec.window) or window.key_holder not in self._sessions
         ):
             clients.add(window.key_holder)
@@ -151,15 +159,34 @@ class Pipeline:
     def add_rows(self, result: local.ForwardResult) -> Window | None:
         """Return the window, if it was waiting for `result`."""
         window = self.get_window(result.attempt, result.window)
-        if window is None or not window.add_rows(result.client, result.revision, result.checksums):
+        if window is None or not window.rows.add_rows(result.client, result.revision, result.checksums):
             return None
-        if window.revised_clients:
+        if window.rows.revised_clients:
             self.requests.queue_revisions(window)
         return window
 
     def add_gradient(self, result: local.BackwardResult, gateway: int) -> Window | None:
         window = self.windows.get(result.window) if result.training_pass == self.training_pass else None
         return window if window and window.add_gradient(result.client, gateway) else None
+
+    def suspend_training(self) -> None:
+        """Until `resume_training`, no further window trains. The trained ones continue."""
+        self._is_training_suspended = True
+
+    def resume_training(self) -> None:
+        self._is_training_suspended = False
+
+    def invalidate_cursor(self) -> None:
+        """Open no window until `revise_windows`, because a change of rows has committed."""
+        self._has_stale_cursor = True
+
+    def set_silent_clients(self, clients: Collection[int]) -> None:
+        """While one of `clients` owes a weight gradient, no large window trains."""
+        self._awaits_silent_client = any(
+            window.state is WindowState.COLLECTING_GRADIENTS
+            and not window.missing_clients.isdisjoint(clients)
+            for window in self.windows.values()
+        )
 
     def suspend_windows(self, first_window: int) -> None:
         """Until `revise_windows`, no window from `first_window` on trains or updates."""
@@ -168,7 +195,9 @@ class Pipeline:
     def revise_windows(self) -> None:
         """Select the rows again, after the committed state has changed them."""
         selections = self._select_open_windows()
-        trained_windows = [window for window in self.windows.values() if window.phase is not Phase.FORWARD]
+        trained_windows = [
+            window for window in self.windows.values() if window.state is not WindowState.COLLECTING_ROWS
+        ]
         if any(
             index not in selections or not has_same_rows(window.selection, selections[index][1])
             for index, window in enumerate(trained_windows, self._next_to_open - len(self.windows))
@@ -179,22 +208,24 @@ class Pipeline:
                 self._close_window(window)
             elif (clients := window.revise_rows(*selections[index], self._schedule.is_active)) is not None:
                 self.requests.cancel_requests(window, clients)
-        if trained_windows and self.is_held and self.find_overdue_clients(trained_windows[-1]):
+        if trained_windows and self._is_training_suspended and self.find_overdue_clients(trained_windows[-1]):
             self.repeat_training()
         self.remaining_samples = int(self._schedule.get_remaining_counts(self.cursor).sum())
         self._first_suspended_window = sys.maxsize
-        self.has_stale_cursor = False
+        self._has_stale_cursor = False
 
     def repeat_training(self) -> None:
         """Train the uncommitted windows again, with new masks. No commit may be pending."""
-        if windows := [window for window in self.windows.values() if window.phase is not Phase.FORWARD]:
+        if windows := [
+            window for window in self.windows.values() if window.state is not WindowState.COLLECTING_ROWS
+        ]:
             assert windows[0].spec.window == self._next_to_update == self._run.window_count
             self.requests.begin_training_pass(next(self._ids))
             self._restore_trainer()
             self._next_to_train = self._next_to_update
         for window in windows:
             window.restart_training(self._environment.get_time())
-            self.requests.cancel_requests(window, window.revised_clients)
+            self.requests.cancel_requests(window, window.rows.revised_clients)
 
     def get_window(self, attempt: int, index: int) -> Window | None:
         return self.windows.get(index) if attempt == self.attempt else None
@@ -210,14 +241,14 @@ class Pipeline:
 
     def handle_window_trained(self, reply: trainer.WindowTrained) -> None:
         window = self.windows[reply.window]
-        window.begin_backward(self._environment.get_time(), reply.input_checksum, reply.gradient_checksum)
+        window.finish_training(self._environment.get_time(), reply.input_checksum, reply.gradient_checksum)
         if window.spec.trains_client:
             self.requests.request_gradients(window)
 
     def finish_window(self, reply: trainer.WindowFinished, planned_steps: int) -> CommitWindow:
         """Return the window's commit. Its weights stay here until the committed state names them."""
         window = self.windows.pop(reply.window)
-        assert window.phase is Phase.UPDATING
+        window.apply_event(WindowEvent.UPDATE_FINISHED)
         self._spans.release_span(self.training_pass, window.span.offset, window.span.gradient_offset)
         self._weights[reply.weights.digest] = memoryview(reply.weights.content)
         return CommitWindow(
@@ -238,10 +269,8 @@ class Pipeline:
 
     def send_ready_requests(self) -> None:
         """Send every request whose inputs are ready."""
-        while window := self._find_complete_window(self._next_to_update, Phase.BACKWARD):
-            if window.spec.trains_client and not window.sum_key:
-                break
-            window.phase = Phase.UPDATING
+        while window := self._find_complete_window(self._next_to_update, WindowState.READY_TO_UPDATE):
+            window.apply_event(WindowEvent.UPDATE_REQUESTED)
             self._environment.send_to_trainer(
                 trainer.ApplyGradient(
                     self.training_pass,
@@ -253,10 +282,10 @@ class Pipeline:
             )
             self._next_to_update += 1
         self.requests.send_due_requests()
-        while (window := self._find_complete_window(self._next_to_train, Phase.FORWARD)) and self._may_train(
-            window
-        ):
-            window.phase = Phase.TRAINING
+        while (
+            window := self._find_complete_window(self._next_to_train, WindowState.COLLECTING_ROWS)
+        ) and self._may_train(window):
+            window.apply_event(WindowEvent.TRAINING_REQUESTED)
             self._allocate_gradient_span(window)
             repeats_weights = window.spec.weights_digest == self._trained_weights_digest
             self._trained_weights_digest = window.spec.weights_digest
@@ -289,18 +318,22 @@ class Pipeline:
         )
         self._environment.send_to_trainer(trainer.Restore(self.training_pass, plan, run.state_digest))
 
-    def _find_complete_window(self, index: int, phase: Phase) -> Window | None:
-        """Return the window if it has every reply of `phase`: partial steps are never applied."""
+    def _find_complete_window(self, index: int, state: WindowState) -> Window | None:
+        """Return the window if it is in `state` and lacks no reply: partial steps are never applied."""
         window = self.windows.get(index) if index < self._first_suspended_window else None
-        return window if window and window.phase is phase and not window.missing_clients else None
+        return window if window and window.state is state and not window.missing_clients else None
 
     def _may_train(self, window: Window) -> bool:
         """A large window waits for a silent client, whose deferral would void all its weight gradients."""
-        if self.requests.has_pending_barrier or self.is_held or self.find_overdue_clients(window):
+        if (
+            self.requests.has_pending_barrier
+            or self._is_training_suspended
+            or self.find_overdue_clients(window)
+        ):
             return False
         if self._run.is_evaluation_due(window.spec.completed_steps):
             return False
-        return not (self.awaits_silent_client and window.is_paced and window.spec.trains_client)
+        return not (self._awaits_silent_client and window.is_paced and window.spec.trains_client)
 
     def _get_max_step_count(self, completed_steps: int, remaining_samples: int) -> int:
         """Return the most steps that the window after `completed_steps` can have in this attempt."""
@@ -332,7 +365,11 @@ class Pipeline:
         deadline = self._environment.get_time() + MAX_REVISION_S
         for index in range(first_window, self._next_to_open):
             plan, window = run.planned_windows[index - run.window_count], self.windows.get(index)
-            if window and window.phase is Phase.FORWARD and self._environment.get_time() > deadline:
+            if (
+                window
+                and window.state is WindowState.COLLECTING_ROWS
+                and self._environment.get_time() > deadline
+            ):
                 break
             remaining_samples = int(self._schedule.get_remaining_counts(self.cursor).sum())
             step_count = self._get_step_count(plan, completed_steps, remaining_samples)
@@ -356,13 +393,13 @@ class Pipeline:
     def _close_window(self, window: Window) -> None:
         """Its spans are released with the attempt."""
         del self.windows[window.spec.window]
-        window.assignments.clear()
+        window.rows.assignments.clear()
         self._is_truncated = True
         self._next_to_open = min(self._next_to_open, window.spec.window)
 
     def _open_window(self) -> bool:
         plan = self._run.get_planned_window(self._next_to_open)
-        if plan is None or self.has_stale_cursor or not self._has_next_window() or self._is_paced():
+        if plan is None or self._has_stale_cursor or not self._has_next_window() or self._is_paced():
             return False
         step_count = self._get_step_count(plan, self._opened_steps, self.remaining_samples)
         start, selection = self.cursor, self._select_samples(step_count)
@@ -430,7 +467,7 @@ class Pipeline:
         return None if offset is None else WindowSpan(offset, shape)
 
     def _is_paced(self) -> bool:
-        windows = [window for window in self.windows.values() if window.phase is Phase.FORWARD]
+        windows = [window for window in self.windows.values() if window.state is WindowState.COLLECTING_ROWS]
         unanswered_bytes = sum(
             len(window.missing_clients) * max(MIN_REQUEST_BYTES, len(window.weights) * window.has_new_weights)
             for window in windows

@@ -69,7 +69,9 @@ class RowChanges:
         if (pipeline := self._leader.pipeline) is None:
             return False
         is_pending = self._uncommitted_count > 0 or pipeline.requests.has_pending_barrier
-        return pipeline.is_held or (is_pending and self._get_time() > self._proposed_at + self._get_wait_s())
+        return pipeline.is_training_suspended or (
+            is_pending and self._get_time() > self._proposed_at + self._get_wait_s()
+        )
 
     def build_withdrawal(self) -> commands.Withdrawal:
         return build_withdrawal(self._run, self._leader.pipeline.attempt if self._leader.pipeline else 0)
@@ -97,7 +99,7 @@ class RowChanges:
                 self._postponed_actions.append(change.action)
         self.seals.resume_sealing()
         if not self._uncommitted_count and pipeline:
-            pipeline.is_held = False
+            pipeline.resume_training()
 
     def handle_tick(self) -> None:
         """Remove the seals that would bind a later leader in vain, and retry a window that has changed."""
@@ -163,8 +165,8 @@ class RowChanges:
             if is_progressing or (pipeline and self.seals.awaits_key()):
                 return False
         if pipeline:
-            pipeline.is_held = True
-        return self.seals.unseal_windows() and not (pipeline and pipeline.is_updating)
+            pipeline.suspend_training()
+        return self.seals.unseal_windows(pipeline) and not (pipeline and pipeline.is_updating)
 
     def _get_wait_s(self) -> float:
         timeout_s = self._run.settings.cluster.departure_timeout_s
@@ -172,10 +174,10 @@ class RowChanges:
 
     def _handle_commit(self, pipeline: Pipeline) -> None:
         self._uncommitted_count -= 1
-        pipeline.has_stale_cursor = True
+        pipeline.invalidate_cursor()
         if not self._uncommitted_count and pipeline is self._leader.pipeline:
             pipeline.revise_windows()
-            pipeline.is_held = False
+            pipeline.resume_training()
 
     def _notify_clients(self, command: commands.Command) -> None:
         if isinstance(command, commands.DepartClients):

@@ -26,6 +26,11 @@ from gpsl.replica.coordinator.membership.timeouts import ClientTimers, get_depar
 from gpsl.replica.coordinator.proposer import Proposer
 from gpsl.replica.coordinator.step.pipeline import Pipeline
 from gpsl.replica.coordinator.step.window import Window, has_same_rows
+from gpsl.replica.coordinator.step.window_state import (
+    SEALED_STATES,
+    WindowEvent,
+    WindowState,
+)
 
 logger = logging.getLogger(__name__)
 
@@ -90,8 +95,14 @@ class Seals:
             if index == self._changed_window:
                 self._changed_window = None
             holders.add(holder)  # Only the keys of one holder are certain to arrive in order.
-            is_requested = (pipeline.training_pass, index) in self._key_requests
-            if len(holders) == 1 and not (is_requested or self._uncommitted_seals[index]):
+            if window.state is WindowState.UNSEALED:
+                window.apply_event(WindowEvent.SEAL_MATCHED)
+            if (
+                window.state is WindowState.SEALING
+                and len(holders) == 1
+                and not self._uncommitted_seals[index]
+            ):
+                window.apply_event(WindowEvent.KEY_REQUESTED)
                 self._request_key(holder, pipeline.training_pass, index)
 
     def repeat_requests(self, client: int, pipeline: Pipeline) -> None:
@@ -106,11 +117,11 @@ class Seals:
         self._first_unexposed_window = max(self._first_unexposed_window, reply.window + 1)
         del self._key_requests[reply.training_pass, reply.window]
         if pipeline and reply.training_pass == pipeline.training_pass:
-            pipeline.windows[reply.window].sum_key = reply.key
+            pipeline.windows[reply.window].add_sum_key(reply.key)
             self._key_requests = {k: c for k, c in self._key_requests.items() if k[1] != reply.window}
         return True
 
-    def unseal_windows(self) -> bool:
+    def unseal_windows(self, pipeline: Pipeline | None) -> bool:
         """Unseal the windows that are not exposed. Return False while a key may still arrive."""
         if not self._is_unsealing:
             self._is_unsealing, self._closing_clients = True, set(self._key_requests.values())
@@ -119,6 +130,9 @@ class Seals:
         if self._closing_clients:
             return False
         self._key_requests.clear()
+        for window in pipeline.windows.values() if pipeline else ():
+            if window.state in SEALED_STATES:
+                window.apply_event(WindowEvent.SEAL_WITHDRAWN)
         first_window = max(self._first_unexposed_window, self._run.window_count)
         if first_window < self._run.first_unsealed_window:
             self._proposer.propose(commands.UnsealWindows(first_window))

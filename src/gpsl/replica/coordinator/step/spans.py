@@ -1,9 +1,9 @@
 """Which spans of the arena are in use.
 
 Rules:
-- A span belongs to one window. The trainer's attempts here are the pipeline's training passes.
+- A span belongs to one window.
 - It is reused only after every gateway has passed a barrier that names it, and the trainer has finished its
-  window or confirmed the end of its attempt. Each process handles its messages in order, so none can touch
+  window or confirmed the end of its pass. Each process handles its messages in order, so none can touch
   the span afterwards, however slow it is.
 - The arena does not grow while the span of a finished window is about to become free.
 """
@@ -15,7 +15,7 @@ from collections.abc import Callable, Sequence
 
 from gpsl.replica.coordinator.environment import Environment, broadcast_command
 from gpsl.replica.messages.gateway_messages import Barrier
-from gpsl.replica.messages.trainer_messages import EndAttempt
+from gpsl.replica.messages.trainer_messages import EndTrainingPass
 from gpsl.schedule.memory import add_page_tables
 
 FREED_BYTES_PER_TICK = 64 * 2**20
@@ -36,13 +36,13 @@ class Spans:
         self._byte_counts: dict[int, int] = {}
         """By offset, of every span that a process may still touch."""
         self._finished_offsets: set[int] = set()
-        self._offsets_by_attempt: dict[int, list[int]] = {}
-        self._ended_attempts: dict[int, Callable[[], None]] = {}
+        self._offsets_by_training_pass: dict[int, list[int]] = {}
+        self._ended_training_passes: dict[int, Callable[[], None]] = {}
         """What follows when the trainer has confirmed the end of each."""
         self._barriers: dict[int, _PendingBarrier] = {}
         self._barrier_ids = itertools.count()
 
-    def allocate_span(self, attempt: int, byte_count: int, limit_bytes: int) -> int | None:
+    def allocate_span(self, training_pass: int, byte_count: int, limit_bytes: int) -> int | None:
         """Return the lowest free offset, or None to wait. A span that is alone may exceed `limit_bytes`."""
         offset = self._find_free_offset(byte_count, 0)
         end = offset + byte_count
@@ -50,36 +50,44 @@ class Spans:
             return None
         if self._finished_offsets and end > self.touched_bytes:
             return None
-        return self._add_span(attempt, offset, byte_count)
+        return self._add_span(training_pass, offset, byte_count)
 
     def allocate_spare_span(
-        self, attempt: int, byte_count: int, min_offset: int, limit_bytes: int
+        self, training_pass: int, byte_count: int, min_offset: int, limit_bytes: int
     ) -> int | None:
         """Return the lowest free offset from `min_offset` on, or None if the span would exceed the limit."""
         offset = self._find_free_offset(byte_count, min_offset)
         if add_page_tables(offset + byte_count, self._environment.gateway_count) > limit_bytes:
             return None
-        return self._add_span(attempt, offset, byte_count)
+        return self._add_span(training_pass, offset, byte_count)
 
-    def transfer_spans(self, attempt: int, next_attempt: int, on_ended: Callable[[], None]) -> None:
-        self._offsets_by_attempt[next_attempt] = self._offsets_by_attempt.pop(attempt)
-        self._end_attempt(attempt, on_ended)
+    def transfer_spans(
+        self, training_pass: int, next_training_pass: int, on_ended: Callable[[], None]
+    ) -> None:
+        self._offsets_by_training_pass[next_training_pass] = self._offsets_by_training_pass.pop(training_pass)
+        self._end_training_pass(training_pass, on_ended)
 
-    def release_span(self, attempt: int, offset: int, spare_offset: int | None = None) -> None:
+    def release_span(self, training_pass: int, offset: int, spare_offset: int | None = None) -> None:
         """The trainer has finished the window."""
         released = [offset] if spare_offset is None else [offset, spare_offset]
-        if offsets := [other for other in self._offsets_by_attempt.pop(attempt) if other not in released]:
-            self._offsets_by_attempt[attempt] = offsets
+        if offsets := [
+            other for other in self._offsets_by_training_pass.pop(training_pass) if other not in released
+        ]:
+            self._offsets_by_training_pass[training_pass] = offsets
         self._finished_offsets.add(offset)
         self._release_offsets(released)
 
-    def end_other_attempts(self, current_attempt: int | None) -> None:
-        for attempt in [attempt for attempt in self._offsets_by_attempt if attempt != current_attempt]:
-            offsets = self._offsets_by_attempt.pop(attempt)
-            self._end_attempt(attempt, functools.partial(self._release_offsets, offsets))
+    def end_other_training_passes(self, current_training_pass: int | None) -> None:
+        for training_pass in [
+            training_pass
+            for training_pass in self._offsets_by_training_pass
+            if training_pass != current_training_pass
+        ]:
+            offsets = self._offsets_by_training_pass.pop(training_pass)
+            self._end_training_pass(training_pass, functools.partial(self._release_offsets, offsets))
 
-    def handle_attempt_ended(self, attempt: int) -> None:
-        self._ended_attempts.pop(attempt)()
+    def handle_training_pass_ended(self, training_pass: int) -> None:
+        self._ended_training_passes.pop(training_pass)()
 
     def call_after_barrier(self, callback: Callable[[], None], offsets: Sequence[int] = ()) -> None:
         """Call `callback` after all events that the gateways' commands so far have caused."""
@@ -95,7 +103,12 @@ class Spans:
 
     def handle_worker_restart(self) -> None:
         """Every process that used a span has been killed and reaped."""
-        self._byte_counts, self._offsets_by_attempt, self._ended_attempts, self._barriers = {}, {}, {}, {}
+        self._byte_counts, self._offsets_by_training_pass, self._ended_training_passes, self._barriers = (
+            {},
+            {},
+            {},
+            {},
+        )
         self._finished_offsets.clear()
 
     def handle_tick(self) -> None:
@@ -113,15 +126,15 @@ class Spans:
             offset = max(offset, start + used_bytes)
         return offset
 
-    def _add_span(self, attempt: int, offset: int, byte_count: int) -> int:
+    def _add_span(self, training_pass: int, offset: int, byte_count: int) -> int:
         self._byte_counts[offset] = byte_count
-        self._offsets_by_attempt.setdefault(attempt, []).append(offset)
+        self._offsets_by_training_pass.setdefault(training_pass, []).append(offset)
         self.touched_bytes, self._is_idle = max(self.touched_bytes, offset + byte_count), False
         return offset
 
-    def _end_attempt(self, attempt: int, on_ended: Callable[[], None]) -> None:
-        self._ended_attempts[attempt] = on_ended
-        self._environment.send_to_trainer(EndAttempt(attempt))
+    def _end_training_pass(self, training_pass: int, on_ended: Callable[[], None]) -> None:
+        self._ended_training_passes[training_pass] = on_ended
+        self._environment.send_to_trainer(EndTrainingPass(training_pass))
 
     def _release_offsets(self, offsets: list[int]) -> None:
         self.call_after_barrier(functools.partial(self._free_spans, offsets), offsets)

@@ -8,7 +8,10 @@ from collections.abc import Iterable
 from gpsl.replica.coordinator.environment import Environment, broadcast_command
 from gpsl.replica.coordinator.membership.sessions import Sessions
 from gpsl.replica.coordinator.step.spans import Spans
-from gpsl.replica.coordinator.step.window import Phase, Window
+from gpsl.replica.coordinator.step.window import Window
+from gpsl.replica.coordinator.step.window_state import (
+    WindowState,
+)
 from gpsl.replica.messages import gateway_messages as local
 
 
@@ -69,7 +72,7 @@ class WindowRequests:
             return
         for index in sorted(self._revised_windows):
             window = self._revised_windows.pop(index)
-            clients, window.revised_clients = window.revised_clients, set()
+            clients, window.rows.revised_clients = window.rows.revised_clients, set()
             if index in self._windows:
                 self._send_window(window, clients)
         if self._new_sessions and (clients := self._new_sessions - self._sessions.moving_clients.keys()):
@@ -81,19 +84,19 @@ class WindowRequests:
         """A client may have lost a request whose rows the span holds, and needs it for the backward pass."""
         clients = clients - self._new_sessions
         missing_clients = clients & window.missing_clients
-        if window.phase in (Phase.BACKWARD, Phase.UPDATING):
+        if window.state not in (WindowState.COLLECTING_ROWS, WindowState.TRAINING):
             self._send_forward(window, missing_clients, needs_rows=False)
             self._send_backward(window, missing_clients)
             return
         self._send_forward(window, missing_clients, needs_rows=True)
         if window.spec.trains_client:
             self._send_forward(
-                window, window.assignments.keys() & clients - missing_clients, needs_rows=False
+                window, window.rows.assignments.keys() & clients - missing_clients, needs_rows=False
             )
 
     def _send_forward(self, window: Window, clients: Iterable[int], needs_rows: bool) -> None:
         for gateway, group in self._sessions.group_by_gateway(clients).items():
-            assignments = [window.get_request(client, needs_rows) for client in group]
+            assignments = [window.rows.get_request(client, needs_rows) for client in group]
             has_weights = self._sent_digests.get(gateway) == window.spec.weights_digest
             self._sent_digests[gateway] = window.spec.weights_digest
             batch = local.ForwardBatch(
@@ -117,7 +120,7 @@ class WindowRequests:
                 group,
                 gateway,
                 window.gradient_format,
-                list(window.assignments),
+                list(window.rows.assignments),
                 self.training_pass,
                 window.span,
                 window.key_holder,
