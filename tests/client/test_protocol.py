@@ -6,11 +6,13 @@ import hashlib
 from unittest.mock import Mock
 
 import pytest
+from msgspec.structs import replace
 
 from gpsl.client.connection import runner
 from gpsl.client.connection.protocol import ClientProtocol
 from gpsl.errors import ConfigurationError
 from gpsl.ledger.chain import ChainError, read_link
+from gpsl.ledger.commands import Allocation
 from gpsl.model.task import ClientContext
 from gpsl.protocol import client_messages as wire
 from gpsl.protocol import error_codes
@@ -71,6 +73,11 @@ def build_forward_request(version, weights, weights_digest=None):
     return wire.ForwardRequest(spec, weights, None, None, EMPTY, EMPTY)
 
 
+def build_row_request(version, weights):
+    digest = hashlib.sha256(weights).digest()
+    return wire.RowRequest(1, version, digest, weights, Allocation(0, 1, b""), 0, 1, 1, 0)
+
+
 def build_validation_request(version, weights):
     return wire.ValidationRequest(1, version, weights, 0, 1)
 
@@ -79,7 +86,9 @@ def build_chain_update(first_index, fork_index=None):
     return wire.ChainUpdate(first_index, build_chain(5, fork_index).read_links(first_index, 5))
 
 
-@pytest.mark.parametrize("build_request", [build_forward_request, build_validation_request])
+@pytest.mark.parametrize(
+    "build_request", [build_forward_request, build_row_request, build_validation_request]
+)
 @pytest.mark.parametrize("first_index", [SEEN_LINK_COUNT - 1, SEEN_LINK_COUNT])
 def test_leader_that_extends_the_chain_is_served(first_index, build_request):
     client = Client()
@@ -130,7 +139,9 @@ def test_links_that_do_not_extend_the_chain_are_refused(first_index, fork_index,
     client.assert_leader_refused(cause)
 
 
-@pytest.mark.parametrize("build_request", [build_forward_request, build_validation_request])
+@pytest.mark.parametrize(
+    "build_request", [build_forward_request, build_row_request, build_validation_request]
+)
 @pytest.mark.parametrize(
     ("version", "weights"),
     [(2, memoryview(b"foreign")), (2, get_weights(1)), (3, get_weights(3))],
@@ -180,3 +191,22 @@ def test_refused_process_tells_the_next_leader():
     client.receive_message(wire.Refusal("any text", error_codes.SECOND_PROCESS))
     client.receive_message(wire.Announcement(2, RUN_ID, RunSettings(), 0, 5))
     assert client.sent_messages[-1].refusal_age_s == 3.0
+
+
+@pytest.mark.parametrize("is_session_ended", [False, True])
+def test_row_request_outlasts_an_attempt_but_not_its_session(is_session_ended):
+    def upload_rows(request, link_count):
+        yield wire.RowPart(request.request_id, 0, request.weights, EMPTY, EMPTY, None)
+        return wire.RowFailure(request.request_id)
+
+    client, request = Client(), build_row_request(2, get_weights(2))
+    client.worker.upload_rows = upload_rows
+    client.receive_message(request)
+    client.receive_message(replace(request, request_id=2, weights=EMPTY))
+    client.receive_message(build_forward_request(2, get_weights(2)))
+    if is_session_ended:
+        client.receive_message(client.protocol.announcement)
+    client.sent_messages.clear()
+    list(client.jobs[1])
+    expected = [wire.RowPart(2, 0, get_weights(2), EMPTY, EMPTY, None), wire.RowFailure(2)]
+    assert client.sent_messages == ([] if is_session_ended else expected)

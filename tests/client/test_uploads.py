@@ -31,7 +31,21 @@ def test_held_parts_delay_only_later_windows():
 def test_new_attempt_cancels_the_windows_and_offers_validation_rows_again():
     uploads, reply = UploadQueue(), wire.ValidationReply(1, 0, 1, LARGE, LARGE)
     old_offers = [*uploads.add_reply(PARTS), *uploads.add_reply([reply])]
-    cancellation, new_offer = uploads.cancel_uploads(keeps_validation=True)
+    cancellation, new_offer = uploads.cancel_uploads(keeps_session=True)
     assert cancellation == wire.CancelUploads()
     parts = [uploads.take_part(wire.UploadGrant(offer.upload_id)) for offer in (*old_offers, new_offer)]
     assert parts == [None, None, reply]
+
+
+def test_replies_to_a_row_request_keep_their_order_through_a_new_attempt():
+    uploads = UploadQueue()
+    replies = [
+        *(wire.RowPart(7, rank, LARGE, LARGE, LARGE[:4], None) for rank in range(3)),
+        wire.RowFailure(7),
+    ]
+    offers = [uploads.add_row_reply(reply, 5) for reply in replies]
+    parts = [uploads.take_part(wire.UploadGrant(offers[2].upload_id))]
+    _, *offers = uploads.cancel_uploads(keeps_session=True)
+    parts += [uploads.take_part(wire.UploadGrant(offer.upload_id)) for offer in reversed(offers)]
+    assert parts == replies
+    assert uploads.add_row_reply(replies[-1], 5) == replies[-1]

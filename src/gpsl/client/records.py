@@ -4,6 +4,7 @@ A records directory has one subdirectory for each run, named by the run id in he
 - `chain`: the commits that the client saw (`gpsl.ledger.chain`).
 - `samples-NNNNNN`: one file for each start of the client, with a `RecordsHeader` and then `SampleRecord`s,
   framed by `gpsl.storage.records`. Format 1 lacks the last three fields of a record.
+- `uploads-NNNNNN`: see `gpsl.client.upload_records`.
 - `previous-run-ID`: an empty file that names the run before this one in the ledger, if any.
 - `gradient-windows`, of 0.3.0 only: ignored.
 - `withdrawal-STEP-PLANNED_STEPS-ATTEMPT`: an empty file for each `Withdrawal` that the client was told of.
@@ -18,7 +19,7 @@ import os
 import re
 from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
-from typing import BinaryIO
+from typing import BinaryIO, TypeVar
 
 import msgspec
 import numpy as np
@@ -37,6 +38,10 @@ MAX_RECORDED_LABEL_BYTES = 1024
 MAX_HEADER_BYTES = 4096
 CHAIN_FILE_NAME = "chain"
 RECORDS_DIRECTORY_NAME = "records"
+SAMPLE_FILE_PREFIX = "samples"
+UPLOAD_FILE_PREFIX = "uploads"
+
+T = TypeVar("T")
 
 
 class RecordsHeader(msgspec.Struct, frozen=True):
@@ -73,8 +78,14 @@ class SampleRecord(msgspec.Struct, array_like=True, gc=False):
 
 class RecordWriter:
     def __init__(
-        self, run_directory: Path, client_name: str, batch_size: int, is_synced: bool = True
+        self,
+        run_directory: Path,
+        client_name: str,
+        batch_size: int,
+        is_synced: bool = True,
+        file_prefix: str = SAMPLE_FILE_PREFIX,
     ) -> None:
+        self._file_prefix = file_prefix
         self._is_synced = is_synced
         self._run_directory = run_directory
         self._header = RecordsHeader(RECORDS_FORMAT_VERSION, client_name, batch_size)
@@ -82,16 +93,18 @@ class RecordWriter:
         self._file_numbers = itertools.count()
         """Never reused, so that records which were moved away can be merged with later ones."""
 
-    def append_record(self, record: SampleRecord) -> None:
-        """Write `record`. After a failed write, the next record starts a new file behind the torn one."""
-        data = encode_record(msgspec.msgpack.encode(record))
+    def append_record(self, *records: msgspec.Struct) -> None:
+        """Write `records`. After a failed write, the next record starts a new file behind the torn one."""
+        data = b"".join([encode_record(msgspec.msgpack.encode(record)) for record in records])
         file, self._file = self._file, None
         if file and not os.path.exists(file.name):
             file.close()
             file = None
         is_new_file = file is None
         if file is None:
-            paths = (self._run_directory / f"samples-{number:06d}" for number in self._file_numbers)
+            paths = (
+                self._run_directory / f"{self._file_prefix}-{number:06d}" for number in self._file_numbers
+            )
             file = next(path for path in paths if not path.exists()).open("xb")
             data = encode_record(msgspec.msgpack.encode(self._header)) + data
         file.write(data)
@@ -116,8 +129,20 @@ def restore_run_directory(run_directory: Path, chain: ChainFile, is_synced: bool
 
 def read_sample_records(run_directory: Path) -> Iterator[tuple[RecordsHeader, list[SampleRecord]]]:
     """Yield the header and the records of each file, oldest file first."""
-    decoder = msgspec.msgpack.Decoder(SampleRecord)
-    for path in sorted(run_directory.glob("samples-*")):
+    return read_record_files(run_directory, SAMPLE_FILE_PREFIX, SampleRecord)
+
+
+def list_record_files(directory: Path, parent_pattern: str = "") -> list[Path]:
+    """Return the files of both kinds of records, in the subdirectories `parent_pattern` if that is given."""
+    prefixes = SAMPLE_FILE_PREFIX, UPLOAD_FILE_PREFIX
+    return sorted(path for prefix in prefixes for path in directory.glob(f"{parent_pattern}{prefix}-*"))
+
+
+def read_record_files(
+    run_directory: Path, file_prefix: str, record_type: type[T]
+) -> Iterator[tuple[RecordsHeader, list[T]]]:
+    decoder = msgspec.msgpack.Decoder(record_type)
+    for path in sorted(run_directory.glob(f"{file_prefix}-*")):
         payloads = iterate_records(path.read_bytes())
         if header := _decode_header(path, payloads):
             yield header, list(map(decoder.decode, payloads))
@@ -159,7 +184,7 @@ def read_withdrawals(run_directory: Path) -> list[Withdrawal]:
 
 def find_other_served_run(records_directory: Path, run_id: bytes) -> str | None:
     """Return the id of any run with sample records, or None if the run `run_id` already has some."""
-    run_ids = {path.parent.name for path in records_directory.glob("*/samples-*")}
+    run_ids = {path.parent.name for path in list_record_files(records_directory, "*/")}
     return None if run_id.hex() in run_ids else min(run_ids, default=None)
 
 
@@ -169,7 +194,7 @@ def read_client_names(records_directory: Path) -> set[str]:
     An unreadable file is skipped, because the client can serve without it.
     """
     names = set()
-    for path in records_directory.glob("*/samples-*"):
+    for path in list_record_files(records_directory, "*/"):
         try:
             with path.open("rb") as file:
                 contents = file.read(MAX_HEADER_BYTES)

@@ -9,12 +9,16 @@ from typing import Any
 import numpy as np
 import torch
 
-from gpsl.client.connection.protocol import WindowJob
+from gpsl.client.connection.protocol import Computation, WindowJob
 from gpsl.client.datasets.boundary_samples import BorrowedSamples
 from gpsl.client.datasets.dataset_source import DatasetSource
 from gpsl.client.datasets.inventory import InventoryTaker
 from gpsl.client.datasets.open_epochs import OpenEpochs
-from gpsl.client.datasets.unreadable_samples import discard_failed_datasets, report_unreadable_samples
+from gpsl.client.datasets.unreadable_samples import (
+    discard_failed_datasets,
+    identify_request,
+    report_unreadable_samples,
+)
 from gpsl.client.passes.byte_parts import join_parts, take_bytes
 from gpsl.client.passes.chunks import (
     Chunk,
@@ -23,20 +27,24 @@ from gpsl.client.passes.chunks import (
     load_chunk,
     prefetch_chunks,
     preload_tail,
+    run_chunk_forward,
     split_request,
 )
 from gpsl.client.passes.engine import ClientEngine
 from gpsl.client.passes.read_ahead import ReadAhead
 from gpsl.client.passes.sealed_labels import SealedLabels
+from gpsl.client.prefetch.row_uploader import RowUploader
 from gpsl.client.records import (
     CHAIN_FILE_NAME,
     MAX_RECORDED_LABEL_BYTES,
+    UPLOAD_FILE_PREFIX,
     RecordWriter,
     SampleRecord,
     restore_run_directory,
     write_previous_run_id,
     write_withdrawal,
 )
+from gpsl.client.upload_records import UploadRecord
 from gpsl.client.validation.split_store import SplitStore
 from gpsl.client.validation.validation_pass import ValidationPass
 from gpsl.data.pixel_digests import ImageSize
@@ -91,6 +99,10 @@ class ClientWorker:
         self._records = RecordWriter(
             run_directory, context.client_id, engine.training.batch_size, syncs_records
         )
+        self._upload_records = RecordWriter(
+            run_directory, context.client_id, engine.training.batch_size, syncs_records, UPLOAD_FILE_PREFIX
+        )
+        self._uploader = RowUploader(self._epochs, self._append_upload_records)
         self._read_ahead = ReadAhead(
             lambda request: prefetch_chunks(split_request(self._epochs, request, request.first_row))
         )
@@ -117,9 +129,17 @@ class ClientWorker:
             self.chain = restore_run_directory(self._run_directory, self.chain, self._syncs_records)
             write_previous_run_id(self._run_directory, self._previous_run_id)
 
+    def upload_rows(self, request: wire.RowRequest, link_count: int) -> Computation:
+        self._inventory.save_borrowed_samples(request.allocation)
+        return (yield from self._uploader.upload_rows(request, link_count))
+
+    def _append_upload_records(self, records: list[UploadRecord]) -> None:
+        self._restore_records()
+        self._upload_records.append_record(*records)
+
     def run_forward(self, job: WindowJob) -> Generator[None, None, _ForwardOutcome]:
         """Decoding may start at once. The rest runs when the generator does."""
-        discard_failed_datasets(self._epochs, job)
+        discard_failed_datasets(self._epochs, identify_request(job.request))
         allocation = job.request.allocation
         data = self._epochs.data_by_epoch.get(allocation.epoch) if allocation else None
         if data and data.allocation == allocation and data.loader.can_prefetch:
@@ -134,6 +154,7 @@ class ClientWorker:
                 preload_tail(self._epochs, request.allocation, positions[:tail_count], request.spec.window)
                 yield
         chunks = split_request(self._epochs, request, request.first_row)
+        self._epochs.set_training_epoch(request.allocation.epoch if request.allocation else 0)
         self._engine.discard_windows(job.link_count - 1)
         if request.revision:
             self._engine.discard_chunks([chunk.key for chunk in chunks])
@@ -146,22 +167,17 @@ class ClientWorker:
                 for chunk in chunks:
                     if activation_parts:
                         yield
-                    inputs, labels = load_chunk(self._epochs, chunk, images)
-                    with convert_task_errors("the client model's forward pass"):
-                        activations = self._engine.run_forward(
-                            request.weights, inputs, chunk.key, backward_attempt
-                        )
-                    if shape_error := chunk.data.loader.check_output_shape():
-                        chunk.data.tail_batches.clear()
-                        raise UnreadableChunkError from shape_error
+                    inputs, labels, activations = run_chunk_forward(
+                        self._epochs, chunk, request.weights, images, backward_attempt
+                    )
                     activation_parts.append(activations)
                     label_parts.append(encode_tensor(labels))
                     if request.spec.trains_client:
                         self._engine.cache.put_inputs(request.spec.attempt, chunk.key, inputs)
         except InputOutlierError as error:
-            return error.build_report(request.spec)
+            return error.build_report(request.spec.attempt, request.spec.window)
         except UnreadableChunkError as error:
-            return report_unreadable_samples(self._epochs, job, chunks[len(activation_parts) :], error)
+            return report_unreadable_samples(self._epochs, request, chunks[len(activation_parts) :], error)
         samples = ((chunk.data.allocation.epoch, chunk.indices) for chunk in chunks if chunk.data.allocation)
         label_bytes = self._sealed_labels.restore_labels(request, join_parts(label_parts), samples)
         if request.head_allocation:
@@ -182,7 +198,7 @@ class ClientWorker:
     def run_backward(
         self, job: WindowJob, gradient_parts: deque[memoryview]
     ) -> Generator[None, None, wire.BackwardReply | wire.UnreadableSamples | wire.InputOutlier]:
-        discard_failed_datasets(self._epochs, job)
+        discard_failed_datasets(self._epochs, identify_request(job.request))
         request, chunks = job.request, split_request(self._epochs, job.request)
         total: torch.Tensor | None = None
         images: dict[int, ImageSize] = {}
@@ -202,9 +218,9 @@ class ClientWorker:
                     gradient = self._run_chunk_backward(request, chunk, inputs, gradient_parts)
                     total = gradient if total is None else total.add_(gradient)
         except InputOutlierError as error:
-            return error.build_report(request.spec)
+            return error.build_report(attempt, request.spec.window)
         except UnreadableChunkError as error:
-            return report_unreadable_samples(self._epochs, job, chunks, error)
+            return report_unreadable_samples(self._epochs, request, chunks, error)
         if not job.is_recorded:
             self._record_samples(job, chunks, join_parts(label_parts), images)
         assert total is not None

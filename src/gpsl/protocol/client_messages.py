@@ -227,6 +227,36 @@ class InputOutlier(Message, tag="InputOutlier"):
     quantity: Literal["inputs", "labels"] = "inputs"
 
 
+class RowPart(Message, tag="RowPart"):
+    """Consecutive ranks of a `RowRequest`. Its parts arrive in order, and the last one ends it."""
+
+    request_id: int
+    first_rank: Count
+    activations: memoryview
+    labels: memoryview
+    indices: memoryview
+    """The uint32 index in the sample list of each rank, readable or not."""
+    layout: Layout | None
+    """It may be None if every sample of the part is unreadable."""
+    unreadable_rows: list[Count] = msgspec.field(default_factory=list)
+    """The ascending offsets in `indices` of the samples that `activations` and `labels` omit."""
+    detail: Detail = ""
+    """The kinds of their errors."""
+
+
+class RowFailure(Message, tag="RowFailure"):
+    """Ends a `RowRequest` at a burst of unreadable samples or an outlier. Its earlier parts stay valid."""
+
+    request_id: int
+    detail: Detail = ""
+    burst_size: Count = 0
+    burst_ranges: Annotated[list[tuple[Count, Count]], Meta(max_length=64)] = msgspec.field(
+        default_factory=list
+    )
+    """Like `detail` and `burst_size`, as in `UnreadableSamples`."""
+    outlier: InputOutlier | None = None
+
+
 class ValidationReply(Message, tag="ValidationReply"):
     evaluation_id: int
     first_row: Count
@@ -393,6 +423,30 @@ class ForwardRequest(Message, tag="ForwardRequest"):
         return len(self.positions) // INDEX_DTYPE.itemsize
 
 
+class RowRequest(Message, tag="RowRequest"):
+    """Requests rows for windows without a backward phase, by rank (`gpsl.sampling.ranks`).
+
+    It outlasts attempts. The end of its session cancels it, and so does a `Problem` or a `Leave`.
+    """
+
+    request_id: int
+    weights_version: int
+    weights_digest: bytes
+    weights: memoryview
+    """Empty if they are those of the session's previous `RowRequest`."""
+    allocation: Allocation
+    """It may be that of an epoch which has not opened yet."""
+    first_rank: int
+    row_count: int
+    part_rows: int
+    """The ranks in each `RowPart` but the last."""
+    window: int
+    """An estimate of the window that needs `first_rank`. It sets the priority, and changes no value."""
+    is_paced: bool = False
+    accepts_bursts: bool = False
+    """Whether the samples of a burst count as unreadable, instead of causing a `RowFailure`."""
+
+
 class GradientRows(Message, tag="GradientRows"):
     """A leading part of the activation gradients. The `BackwardRequest` holds the last one."""
 
@@ -465,9 +519,19 @@ ClientEvent = (
     SumKey | Inventory | InputOutlier | ValidationReply | Leave | ReturnRequest | DatasetLoaded | Problem
 )
 WindowReply = ActivationRows | ForwardReply | BackwardReply | UnreadableSamples
+RowReply = RowPart | RowFailure
 PacedReply = ActivationRows | ForwardReply | BackwardReply | ValidationReply
 ClientMessage = (
-    Hello | Heartbeat | Join | Pong | UploadOffer | CancelUploads | WindowReply | ClientEvent | UnknownMessage
+    Hello
+    | Heartbeat
+    | Join
+    | Pong
+    | UploadOffer
+    | CancelUploads
+    | WindowReply
+    | RowReply
+    | ClientEvent
+    | UnknownMessage
 )
 ControlRequest = (
     Heartbeat
@@ -491,6 +555,7 @@ GatewayMessage = (
     | UploadGrant
     | ChainUpdate
     | ForwardRequest
+    | RowRequest
     | GradientRows
     | BackwardRequest
     | ControlRequest

@@ -14,6 +14,8 @@ class ClientReplies:
         self.sample_counts = set()
         self.uploaded_row_count = 0
         self.summed_windows = set()
+        self.uploaded_samples = set()
+        """Those that a `RowPart` has had since their client last left, or was dropped or revoked."""
         self._requests = defaultdict(dict)
         """By attempt and window, each client's last one."""
         self._revisions = {}
@@ -62,6 +64,11 @@ class ClientReplies:
             case wire.BackwardReply():
                 window = reply.request_key.window
                 self._gradient_senders[reply.request_key.attempt, window].add(client)
+
+    def record_row_part(self, request, part):
+        labels = model.decode_values(part.labels)
+        self.uploaded_row_count += len(labels)
+        self.uploaded_samples.update(Sample(request.allocation.epoch, *model.get_sample(x)) for x in labels)
 
     def check_received_gradient(self, client, key):
         request, gradients = self._backward_requests[client, key.attempt, key.window, key.revision]

@@ -63,7 +63,7 @@ class History:
 
     def observe_connection(self, client, endpoint):
         run_id = link_count = joined_run_id = weights = None
-        window_weights = {}
+        window_weights, row_requests = {}, {}
 
         def check_gateway_message(message):
             nonlocal run_id, link_count, weights
@@ -84,6 +84,10 @@ class History:
                     window_weights[key] = message.weights or window_weights.get(key, weights)
                     self._check_weights(run_id, message.spec.weights_version, window_weights[key])
                     self.replies[run_id].record_request(client, message)
+                case wire.RowRequest():
+                    row_requests[message.request_id] = message
+                    if message.weights:
+                        self._check_weights(run_id, message.weights_version, message.weights)
                 case wire.GradientRows() | wire.BackwardRequest():
                     self.replies[run_id].record_request(client, message)
                 case wire.UploadGrant():
@@ -97,6 +101,8 @@ class History:
             nonlocal joined_run_id
             if isinstance(message, wire.Join):
                 joined_run_id = message.run_id
+            elif isinstance(message, wire.RowPart):
+                self.replies[joined_run_id].record_row_part(row_requests[message.request_id], message)
             self._coverage["cancelled uploads"] += isinstance(message, wire.CancelUploads)
             self.replies[joined_run_id].record_reply(client, message)
 

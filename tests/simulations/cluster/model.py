@@ -53,6 +53,10 @@ def compute_activation(client_weight, window, label, chunk_labels=()):
     return _hash_values(3, client_weight, window, label, *chunk_labels)
 
 
+def compute_uploaded_activation(client_weight, epoch, label):
+    return compute_activation(client_weight, -2 - epoch, label)  # The hashes of -1 and -2 are equal.
+
+
 def step_server(server_weight, step, activations, labels):
     """Return the next server-side weight and the activation gradients."""
     server_weight = _hash_values(4, server_weight, step, *activations, *labels)

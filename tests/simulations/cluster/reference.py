@@ -297,6 +297,7 @@ class ReferenceModel:
         return steps
 
     def train_window(self, samples, chunks):
+        """`chunks` is None if the rows come from the store."""
         window, batch_size = len(self.states) - 1, self._training.batch_size
         _, version = self._plan[window]
         forward_weight, _ = self.states[version]
@@ -310,6 +311,10 @@ class ReferenceModel:
                     window,
                     model.get_label(*sample[1:]),
                     [model.get_label(*other[1:]) for other in chunks[sample]],
+                )
+                if chunks is not None
+                else model.compute_uploaded_activation(
+                    forward_weight, sample.epoch, model.get_label(*sample[1:])
                 )
                 for sample in samples[start:][:batch_size]
             ]

@@ -4,6 +4,8 @@ import hashlib
 import math
 import struct
 
+from msgspec.structs import replace
+
 from gpsl.client.datasets.sample_list import SampleListChangedError
 from gpsl.errors import TaskError
 from gpsl.protocol import client_messages as wire
@@ -89,6 +91,19 @@ class HashWorker:
             job.request_key, model.encode_values(*activations), model.encode_values(*labels)
         )
 
+    def upload_rows(self, request, link_count):
+        ranks = range(request.first_rank, request.first_rank + request.row_count)
+        reply = None
+        for start in range(0, len(ranks), request.part_rows):
+            yield reply
+            while self._client.defect == "hang":
+                yield
+            if isinstance(
+                reply := self._build_part(request, ranks[start:][: request.part_rows]), wire.RowFailure
+            ):
+                break
+        return reply
+
     def run_backward(self, job, gradient_parts):
         yield
         labels = self._load_labels(job.request)
@@ -114,6 +129,31 @@ class HashWorker:
         activations = [model.compute_activation(weight, 0, label) for label in labels]
         tensors = model.encode_values(*activations), model.encode_values(*labels)
         return wire.ValidationReply(request.evaluation_id, request.first_row, len(all_labels), *tensors)
+
+    def _build_part(self, request, ranks):
+        client, allocation = self._client, request.allocation
+        if client.has_outage:
+            return wire.RowFailure(request.request_id, "FileNotFoundError", burst_size=1)
+        if (limit := allocation.max_input_magnitude) and client.input_magnitude > limit:
+            outlier = wire.InputOutlier(0, request.window, client.input_magnitude, limit)
+            return wire.RowFailure(request.request_id, outlier=outlier)
+        indices = [self._get_order(replace(allocation, head_count=0))[rank] for rank in ranks]
+        if client.defect == "exception":
+            raise TaskError("the forward pass failed")
+        (weight,) = model.decode_values(request.weights)
+        labels = [model.get_label(self._index, i) for i in indices if i not in client.unreadable_indices]
+        activations = [model.compute_uploaded_activation(weight, allocation.epoch, label) for label in labels]
+        unreadable_rows = [row for row, index in enumerate(indices) if index in client.unreadable_indices]
+        return wire.RowPart(
+            request.request_id,
+            ranks.start,
+            model.encode_values(*activations, *[0] * (client.defect == "wrong shape")),
+            model.encode_values(*labels),
+            memoryview(struct.pack(f"<{len(indices)}I", *indices)),
+            model.LAYOUT,
+            unreadable_rows,
+            "OSError" if unreadable_rows else "",
+        )
 
     def _get_order(self, allocation):
         if allocation not in self._orders:

@@ -4,6 +4,7 @@ Rules:
 - The client serves one session: that of the connected replica with the highest announced term.
 - It accepts only links that extend its own chain, and only weights whose digest is in that chain.
 - Work belongs to an attempt. A request of a later attempt cancels all earlier work.
+  Row requests belong to the session instead.
 - A weight gradient leaves the client only as fixed-point words, under the masks of its attempt and window.
 - After announcing its departure it serves only sealed windows, which cannot commit without it.
 - It answers every request anew, so a lost reply or a restart costs nothing but time.
@@ -47,6 +48,9 @@ class Priority(NamedTuple):
     """Whether the reply carries activations."""
 
 
+Computation = Generator[wire.RowPart | None, None, wire.ClientMessage]
+"""Yields between chunks, with a leading part of its reply if one is complete."""
+
 _CONTROL_PRIORITY = Priority(-1, False)
 _VALIDATION_PRIORITY = Priority(math.inf, True)
 _EMPTY_WEIGHTS = memoryview(b""), hashlib.sha256().digest()
@@ -81,6 +85,7 @@ class Worker(Protocol):
     def run_backward(
         self, job: WindowJob, gradient_parts: deque[memoryview]
     ) -> Generator[None, None, wire.ClientMessage]: ...
+    def upload_rows(self, request: wire.RowRequest, link_count: int) -> Computation: ...
     def check_validation_dataset(self) -> None: ...
     def run_validation(
         self, request: wire.ValidationRequest
@@ -128,6 +133,10 @@ class ClientProtocol:
         """The last ones that the session was sent. The gateway does not repeat them."""
         self._window_weights: dict[int, tuple[memoryview, bytes]] = {}
         """Nor those of each uncommitted window."""
+        self._row_weights = _EMPTY_WEIGHTS
+        """The last ones in a `RowRequest` of the session, and their digest."""
+        self._discard_count = 0
+        """Increases whenever the row requests so far are cancelled."""
         self._blocked_s = 0.0
         self._is_leaving = False
         self._has_failed = False
@@ -208,7 +217,7 @@ class ClientProtocol:
         self._discard_work()
         self.leader, self._attempt = replica, 0
         self._weights, self._weights_digest = _EMPTY_WEIGHTS
-        self._window_weights = {}
+        self._window_weights, self._row_weights = {}, _EMPTY_WEIGHTS
         if self.announcement is None or self.announcement.task_key != announcement.task_key:
             self._worker = None
         self.announcement = announcement
@@ -257,6 +266,8 @@ class ClientProtocol:
                 worker.record_withdrawal(message.withdrawal)
             case wire.ForwardRequest():
                 self._begin_forward(worker, message)
+            case wire.RowRequest():
+                self._begin_upload(worker, message)
             case wire.GradientRows():
                 job = self._work.get(message.window)
                 if job and message.attempt == self._attempt and not job.is_backward:
@@ -326,7 +337,7 @@ class ClientProtocol:
         request = msgspec.structs.replace(request, weights=self._resolve_weights(worker, spec))
         if spec.attempt != self._attempt:
             self._attempt = spec.attempt
-            self._discard_work(keeps_validation=True)
+            self._discard_work(keeps_session=True)
         if self._is_leaving and not spec.sealed_attempt:
             return
         previous = self._work.get(spec.window)
@@ -340,6 +351,21 @@ class ClientProtocol:
             request.is_paced,
             request.first_row,
         )
+
+    def _begin_upload(self, worker: Worker, request: wire.RowRequest) -> None:
+        if request.weights:
+            self._row_weights = request.weights, hashlib.sha256(request.weights).digest()
+        (weights, digest), discard_count = self._row_weights, self._discard_count
+        self._check_weights(worker, request.weights_version, digest)
+        if digest != request.weights_digest:
+            raise ChainError(f"the weights of row request {request.request_id} do not match their digest")
+        if not self._is_leaving:
+            self._schedule(
+                Priority(request.window, True),
+                worker.upload_rows(msgspec.structs.replace(request, weights=weights), self._link_count),
+                lambda: self._discard_count == discard_count,
+                request.is_paced,
+            )
 
     def _begin_backward(self, worker: Worker, request: wire.BackwardRequest) -> None:
         self._neighbor_keys |= request.masking_keys
@@ -414,7 +440,7 @@ class ClientProtocol:
     def _schedule(
         self,
         priority: Priority,
-        computation: Generator[None, None, wire.ClientMessage],
+        computation: Computation,
         is_current: Callable[[], bool],
         is_paced: bool = False,
         omitted_rows: int = 0,
@@ -426,13 +452,15 @@ class ClientProtocol:
                 while self.announcement is announcement and is_current():
                     started_at = self._environment.get_time()
                     try:
-                        next(computation)
+                        part = next(computation)
                     finally:
                         if priority != _CONTROL_PRIORITY:
                             self._blocked_s = max(self._blocked_s, self._environment.get_time() - started_at)
+                    if part:
+                        self._send_reply(part, priority, is_paced, omitted_rows)
                     yield
             except StopIteration as result:
-                self._send_reply(result.value, is_paced, omitted_rows)
+                self._send_reply(result.value, priority, is_paced, omitted_rows)
             except (GpslError, OSError) as error:
                 self._handle_failure(error)
 
@@ -455,12 +483,19 @@ class ClientProtocol:
         if isinstance(error, ChainError):
             self.leader = None
 
-    def _discard_work(self, keeps_validation: bool = False) -> None:
+    def _discard_work(self, keeps_session: bool = False) -> None:
+        """`keeps_session` discards only the work of the attempt."""
         self._work.clear()
-        for message in self.uploads.cancel_uploads(keeps_validation):
+        self._discard_count += not keeps_session
+        for message in self.uploads.cancel_uploads(keeps_session):
             self._send(message)
 
-    def _send_reply(self, reply: wire.ClientMessage, is_paced: bool, omitted_rows: int) -> None:
+    def _send_reply(
+        self, reply: wire.ClientMessage, priority: Priority, is_paced: bool, omitted_rows: int
+    ) -> None:
+        if is_paced and isinstance(reply, wire.RowReply):
+            self._send(self.uploads.add_row_reply(reply, int(priority.window)))
+            return
         messages: Sequence[wire.ClientMessage] = (
             wire.split_forward_reply(reply, omitted_rows) if isinstance(reply, wire.ForwardReply) else [reply]
         )

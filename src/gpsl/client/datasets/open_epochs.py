@@ -18,6 +18,7 @@ from typing import Any
 
 import numpy as np
 import torch
+from msgspec.structs import replace
 from torch.utils.data import Dataset
 
 from gpsl.client.datasets.content_probes import is_other_content, probe_content
@@ -81,6 +82,8 @@ class EpochData:
     allocation: Allocation | None = None
     committed_list: SampleList = dataclasses.field(init=False)
     order: Array = dataclasses.field(init=False)
+    rank_order: Array | None = None
+    """`order` before its head is moved to the front, once `get_rank_order` has built it."""
     use_log: UseLog | None = None
     tail_batches: dict[tuple[ChunkKey, bytes], tuple[Any, torch.Tensor]] = dataclasses.field(
         default_factory=dict
@@ -120,6 +123,7 @@ class OpenEpochs:
         self.unreadable_heads: dict[tuple[int, bytes], dict[int, bool]] = {}
         """The head candidates that may be unreadable, by epoch, list digest and index. The value is True if
         only the augmentation failed, which no check shows. An inventory checks the others."""
+        self._training_epoch = 0
         self._use_log: UseLog | None = None
         """The last one that was opened. It remembers a refusal through a new load."""
 
@@ -133,6 +137,12 @@ class OpenEpochs:
     def discard_epoch(self, epoch: int) -> None:
         """Make the next request load the dataset, and list its samples, again."""
         self.data_by_epoch.pop(epoch, None)
+
+    def set_training_epoch(self, epoch: int) -> None:
+        """Delete the use logs that no request can need. A client may upload far ahead of `epoch`."""
+        if epoch > self._training_epoch:
+            delete_old_logs(self._logs_directory, epoch - 1)
+            self._training_epoch = epoch
 
     def load_epoch(self, epoch: int, is_retry: bool = False) -> EpochData:
         """Load `epoch`, which is not necessarily selected afterwards."""
@@ -219,6 +229,16 @@ class OpenEpochs:
             allocation.head_indices,
         )
 
+    def get_rank_order(self, data: EpochData) -> Array:
+        """Return the array that maps a rank to an index in the sample list of `data`."""
+        assert data.allocation
+        if data.rank_order is None:
+            has_head = data.allocation.head_count
+            data.rank_order = (
+                self.build_order(replace(data.allocation, head_count=0)) if has_head else data.order
+            )
+        return data.rank_order
+
     def resolve_list(self, data: EpochData, current_list: SampleList, allocation: Allocation) -> SampleList:
         """Return the list of `allocation` in the selected `data`, or raise if that has other samples."""
         samples = current_list.resolve_digest(
@@ -299,6 +319,7 @@ class OpenEpochs:
         if (listing := data.split_listings.get(allocation.digest)) and samples.ids is None:
             self.splits.record_reload(listing)
         data.split_listings.clear()
+        data.rank_order = None
         data.committed_list, data.use_log, data.order, data.allocation = samples, use_log, order, allocation
 
     def _open_use_log(self, allocation: Allocation) -> UseLog:
@@ -306,7 +327,6 @@ class OpenEpochs:
         open_logs = self._use_log, *(data.use_log for data in self.data_by_epoch.values())
         self._use_log = next((log for log in open_logs if log and log.path == path), None)
         if self._use_log is None:
-            delete_old_logs(self._logs_directory, allocation.epoch - 1)
             self._use_log = UseLog(path, self._is_synced)
         return self._use_log
 

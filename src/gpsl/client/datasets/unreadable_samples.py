@@ -3,10 +3,10 @@
 import itertools
 import time
 from collections.abc import Iterator
+from typing import NamedTuple
 
 import numpy as np
 
-from gpsl.client.connection.protocol import WindowJob
 from gpsl.client.datasets.open_epochs import EpochData, OpenEpochs
 from gpsl.client.datasets.sample_errors import find_unreadable_ranges, measure_burst
 from gpsl.client.datasets.sample_list import (
@@ -14,6 +14,7 @@ from gpsl.client.datasets.sample_list import (
 )
 from gpsl.client.passes.chunks import Chunk
 from gpsl.errors import DataError
+from gpsl.ledger.commands import Allocation
 from gpsl.model.loading import convert_task_errors
 from gpsl.protocol import client_messages as wire
 from gpsl.sampling.permutation import iterate_head_candidates
@@ -22,16 +23,53 @@ SUSPECTED_HEAD_BATCHES = 4
 """After a burst in a boundary step's head, the next inventory checks this many batches of candidates."""
 
 
-def discard_failed_datasets(epochs: OpenEpochs, job: WindowJob) -> None:
+RequestIdentity = tuple[int, int, int]
+"""Equal for a request and its repetition."""
+
+
+class SampleFailures(NamedTuple):
+    kinds: dict[int, str]
+    """The kind of error, by the sample's offset in its chunk plus the chunk's `first_row`."""
+    samples: list[tuple[EpochData, int]]
+    """The epoch and the index of each."""
+    is_augmentation: bool
+    burst_size: int
+    burst_ranges: list[tuple[int, int]]
+
+    @property
+    def detail(self) -> str:
+        return ", ".join(sorted(set(self.kinds.values())))
+
+
+def identify_request(request: wire.ForwardRequest) -> RequestIdentity:
+    return request.spec.attempt, request.spec.window, request.revision
+
+
+def discard_failed_datasets(epochs: OpenEpochs, identity: RequestIdentity) -> None:
     """A repeated request lists the samples again, because its missing rows may have been restored."""
-    key = _identify_request(job)
-    for epoch in [epoch for epoch, data in epochs.data_by_epoch.items() if key in data.failed_requests]:
+    for epoch in [epoch for epoch, data in epochs.data_by_epoch.items() if identity in data.failed_requests]:
         epochs.discard_epoch(epoch)
 
 
 def report_unreadable_samples(
-    epochs: OpenEpochs, job: WindowJob, chunks: list[Chunk], cause: Exception
+    epochs: OpenEpochs, request: wire.ForwardRequest, chunks: list[Chunk], cause: Exception
 ) -> wire.UnreadableSamples:
+    failures = find_unreadable_samples(epochs, identify_request(request), chunks, cause)
+    for data, index in failures.samples:
+        if (allocation := data.allocation) and allocation == request.head_allocation:
+            heads = epochs.unreadable_heads.setdefault((allocation.epoch, allocation.digest), {})
+            heads[index] = failures.is_augmentation
+    if failures.burst_size:
+        _add_suspected_heads(epochs, request.head_allocation)
+    return wire.UnreadableSamples(
+        request.request_key, list(failures.kinds), failures.detail, failures.burst_size, failures.burst_ranges
+    )
+
+
+def find_unreadable_samples(
+    epochs: OpenEpochs, identity: RequestIdentity, chunks: list[Chunk], cause: Exception
+) -> SampleFailures:
+    """Return at least one sample of `chunks`, or raise the error behind `cause`."""
     errors, failures = {}, []
     chunks = [chunk for chunk in chunks if not chunk.is_preloaded]
     chunk_errors = [chunk.find_unreadable_rows() for chunk in _iterate_selected_chunks(epochs, chunks)]
@@ -43,9 +81,6 @@ def report_unreadable_samples(
         for index, error in kinds.items():
             errors[chunk.first_row + index] = error
             failures.append((chunk.data, int(chunk.indices[index])))
-            if (allocation := chunk.data.allocation) and allocation == job.request.head_allocation:
-                heads = epochs.unreadable_heads.setdefault((allocation.epoch, allocation.digest), {})
-                heads[int(chunk.indices[index])] = is_augmentation
     if not errors:
         # Every sample is readable alone: the failure was transient, or the labels vary in dtype.
         if isinstance(cause.__cause__, OSError):
@@ -53,22 +88,19 @@ def report_unreadable_samples(
         with convert_task_errors("loading a batch"):
             raise cause.__cause__ or cause
     requested_count = sum(len(chunk.indices) for chunk in chunks)
-    burst_size = 0 if is_augmentation else _measure_burst(epochs, job, failures, requested_count)
-    if burst_size:
-        _add_suspected_heads(epochs, job)
-    detail = ", ".join(sorted(set(errors.values())))
+    burst_size = 0 if is_augmentation else _measure_burst(epochs, identity, failures, requested_count)
     data = failures[0][0]
     indices = [index for other, index in failures if other is data and burst_size]
     ranges = find_unreadable_ranges(data.is_unreadable, data.committed_list.sample_count, indices)
-    return wire.UnreadableSamples(job.request_key, list(errors), detail, burst_size, ranges)
+    return SampleFailures(errors, failures, is_augmentation, burst_size, ranges)
 
 
-def _add_suspected_heads(epochs: OpenEpochs, job: WindowJob) -> None:
+def _add_suspected_heads(epochs: OpenEpochs, allocation: Allocation | None) -> None:
     """Make the next inventory check the replacements of an unreadable head.
 
     Each round of unreadable replacements would otherwise cost an inventory of every client.
     """
-    allocation, training = job.request.head_allocation, epochs.source.engine.training
+    training = epochs.source.engine.training
     if allocation and (heads := epochs.unreadable_heads.get((allocation.epoch, allocation.digest))):
         candidates = iterate_head_candidates(
             allocation.sample_count, training.get_order_seed(), allocation.epoch, epochs.source.client_index
@@ -78,7 +110,7 @@ def _add_suspected_heads(epochs: OpenEpochs, job: WindowJob) -> None:
 
 
 def _measure_burst(
-    epochs: OpenEpochs, job: WindowJob, failures: list[tuple[EpochData, int]], requested_count: int
+    epochs: OpenEpochs, identity: RequestIdentity, failures: list[tuple[EpochData, int]], requested_count: int
 ) -> int:
     data = epochs.select_epoch(failures[0][0])
     indices = [index for other, index in failures if other is data]
@@ -86,7 +118,7 @@ def _measure_burst(
     if not (burst_size or all(epochs.select_epoch(other).is_unreadable(index) for other, index in failures)):
         raise DataError("samples were unreadable for a moment")  # An outage ended before the probes.
     if burst_size and data.allocation and MISSING_ROW in data.committed_list.get_rows(np.array(indices)):
-        data.failed_requests.add(_identify_request(job))
+        data.failed_requests.add(identity)
         if time.monotonic() >= data.reload_at:
             epochs.discard_epoch(data.epoch)
     return burst_size
@@ -96,7 +128,3 @@ def _iterate_selected_chunks(epochs: OpenEpochs, chunks: list[Chunk]) -> Iterato
     for chunk in chunks:
         epochs.select_epoch(chunk.data)
         yield chunk
-
-
-def _identify_request(job: WindowJob) -> tuple[int, int, int]:
-    return job.request.spec.attempt, job.request.spec.window, job.request.revision

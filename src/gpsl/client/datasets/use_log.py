@@ -54,8 +54,11 @@ class SamplesMovedError(SampleListChangedError):
 
 
 def get_log_name(allocation: Allocation) -> str:
-    """A reopened epoch may have another order, so it gets another log. `accept-inputs` changes no name."""
-    fields = allocation.digest, allocation.content_probes, allocation.excluded, allocation.head_indices
+    """A reopened epoch may have another order, so it gets another log.
+
+    Neither `accept-inputs` nor the draw of the head changes the name, since rows are uploaded before that.
+    """
+    fields = allocation.digest, allocation.content_probes, allocation.head_indices
     return f"{allocation.epoch}-{hashlib.sha256(msgspec.msgpack.encode(fields)).hexdigest()[:16]}"
 
 

@@ -21,7 +21,7 @@ from gpsl.client.passes.pass_cache import ChunkKey
 from gpsl.data.pixel_digests import ImageSize, PixelCollector
 from gpsl.errors import DataError
 from gpsl.ledger.commands import Allocation
-from gpsl.model.loading import describe_exception
+from gpsl.model.loading import convert_task_errors, describe_exception
 from gpsl.protocol import client_messages as wire
 from gpsl.sampling.draws import Array
 from gpsl.sampling.permutation import (
@@ -59,7 +59,7 @@ class Chunk(NamedTuple):
             return {}
         row, error = failure
         name = self.data.committed_list.describe_sample(self.indices[row])
-        logger.warning("%s is unreadable in window %d: %s", name, self.key[0], describe_exception(error))
+        logger.warning("%s is unreadable with its random augmentation: %s", name, describe_exception(error))
         return {row: describe_sample_error(error)}
 
 
@@ -68,14 +68,14 @@ class UnreadableChunkError(Exception):
 
 
 class InputOutlierError(Exception):
-    def build_report(self, spec: wire.WindowSpec) -> wire.InputOutlier:
+    def build_report(self, attempt: int, window: int) -> wire.InputOutlier:
         """The exact value is one sample's, so only the client's own log has it."""
         quantity, magnitude, limit = self.args
         logger.warning(
-            "window %d: the %s reach %g, above the limit of %g", spec.window, quantity, magnitude, limit
+            "window %d: the %s reach %g, above the limit of %g", window, quantity, magnitude, limit
         )
         power_of_ten = float(f"1e{math.ceil(math.log10(magnitude))}")
-        return wire.InputOutlier(spec.attempt, spec.window, power_of_ten, limit, quantity)
+        return wire.InputOutlier(attempt, window, power_of_ten, limit, quantity)
 
 
 def split_request(epochs: OpenEpochs, request: wire.ForwardRequest, first_row: int = 0) -> list[Chunk]:
@@ -152,6 +152,23 @@ def load_chunk(epochs: OpenEpochs, chunk: Chunk, images: dict[int, ImageSize]) -
     if data.use_log and not batch:
         data.use_log.add_samples(loader, data.committed_list, chunk.indices.tolist(), (inputs, labels))
     return inputs, labels
+
+
+def run_chunk_forward(
+    epochs: OpenEpochs,
+    chunk: Chunk,
+    weights: memoryview,
+    images: dict[int, ImageSize],
+    attempt: int | None = None,
+) -> tuple[Any, torch.Tensor, memoryview]:
+    """Like `load_chunk`, but also return the activations. `attempt` is that of any backward pass."""
+    inputs, labels = load_chunk(epochs, chunk, images)
+    with convert_task_errors("the client model's forward pass"):
+        activations = epochs.source.engine.run_forward(weights, inputs, chunk.key, attempt)
+    if shape_error := chunk.data.loader.check_output_shape():
+        chunk.data.tail_batches.clear()
+        raise UnreadableChunkError from shape_error
+    return inputs, labels, activations
 
 
 @contextlib.contextmanager

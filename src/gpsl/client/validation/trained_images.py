@@ -54,6 +54,10 @@ class TrainedImages:
         """Store the `digests` of a window, unless an earlier window has had them."""
         self._append_record(_Record(1, attempt, completed_steps, digests))
 
+    def add_uploaded_images(self, digests: dict[int, ImageSize]) -> None:
+        """Store `digests` as trained before the first step, because any step may use an uploaded row."""
+        self._append_record(_Record(1, 0, -1, digests))
+
     def add_lost_keys(self, keys: Iterable[int]) -> None:
         known_keys = (record.lost_keys for record in _read_records(self._path))
         if added_keys := frozenset(keys).difference(*known_keys):

@@ -1,0 +1,36 @@
+"""A client's record of the rows that it has uploaded for windows without a backward phase.
+
+The files `uploads-NNNNNN` lie beside those of `gpsl.client.records`, with the same header and framing.
+A record is on disk before its rows are sent. It names no step, and an uploaded row may never be trained on.
+"""
+
+from collections.abc import Iterator
+from pathlib import Path
+
+import msgspec
+
+from gpsl.client.records import UPLOAD_FILE_PREFIX, RecordsHeader, read_record_files
+
+
+class UploadRecord(msgspec.Struct, array_like=True, gc=False):
+    """Consecutive ranks of one chunk. A rank occurs again in a later record if it was requested again."""
+
+    epoch: int
+    list_digest: bytes
+    weights_version: int
+    weights_digest: bytes
+    """The SHA-256 of the weights as the client received them."""
+    link_count: int
+    """The length of the client's chain when the request arrived."""
+    first_rank: int
+    indices: bytes
+    """The uint32 index in the sample list of each rank."""
+    unreadable_rows: list[int]
+    """The offsets in `indices` of the samples that have no row."""
+    labels: bytes
+    """Those of the readable samples. Empty if one label exceeds `MAX_RECORDED_LABEL_BYTES`."""
+
+
+def read_upload_records(run_directory: Path) -> Iterator[tuple[RecordsHeader, list[UploadRecord]]]:
+    """Yield the header and the records of each file, oldest file first."""
+    return read_record_files(run_directory, UPLOAD_FILE_PREFIX, UploadRecord)
