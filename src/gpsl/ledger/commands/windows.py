@@ -21,6 +21,8 @@ class CommitWindow(BaseCommand, frozen=True, tag="CommitWindow"):
     """The last step of the planned windows. Up to it, the slots of this window's substitutes are holes."""
     max_substitute_rounds: int | None = 64
     """`gpsl.sampling.substitution.MAX_ROUNDS`. `decode_record` sets None, for no limit, before format 5."""
+    row_checksum: int | None = None
+    """`compute_row_checksum` of the rows as the row store returned them. None if it did not supply them."""
 
 
 class RescaleGradients(BaseCommand, frozen=True, tag="RescaleGradients"):
