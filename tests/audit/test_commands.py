@@ -184,22 +184,22 @@ def test_live_ledger_must_have_the_commits_that_clients_saw_before_the_audit(tmp
     entries = list(run.entries)
     run.commit_windows(2 if is_ledger_restored else 0).write_files(tmp_path)
 
-    async def read_ledger():
+    def read_ledger():
         run.commit_windows(1).write_files(tmp_path)
         return entries
 
-    with mock.patch("gpsl.cli.audit.load_operator", return_value=mock.Mock(read_ledger=read_ledger)):
+    with mock.patch("gpsl.cli.audit.load_operator", return_value=mock.Mock(iterate_ledger=read_ledger)):
         outcome = invoke_command("audit", "--bundle", tmp_path, "--records", tmp_path / "records")
     assert outcome.exit_code == is_ledger_restored, outcome.output
     assert ("saw 2 commits that the cluster's ledger lacks" in outcome.output) == is_ledger_restored
 
 
 def audit_live_ledger(directory, entries, during_read=lambda: None, options=()):
-    async def read_ledger():
+    def read_ledger():
         during_read()
         return entries
 
-    with mock.patch("gpsl.cli.audit.load_operator", return_value=mock.Mock(read_ledger=read_ledger)):
+    with mock.patch("gpsl.cli.audit.load_operator", return_value=mock.Mock(iterate_ledger=read_ledger)):
         return invoke_command("audit", "--bundle", directory, "--records", directory / "records", *options)
 
 

@@ -20,8 +20,16 @@ from gpsl.ledger.chain import LINK_BYTES, encode_link
 from gpsl.sampling.draws import draw_block
 from gpsl.settings import RunSettings
 from tests.audit.recorded_run import RecordedRun, compute_digest, get_verdict
+from tests.audit.test_streaming import minimize_buffers
 
 COUNTS = [1500, 0, 1, 60, 700, 12, 300]
+
+
+@pytest.fixture(autouse=True, params=[False, True], ids=["one_segment", "many_segments"])
+def is_segmented(request, monkeypatch):
+    if request.param:
+        minimize_buffers(monkeypatch)
+    return request.param
 
 
 def start_run(**settings):
@@ -146,7 +154,9 @@ def test_run_whose_clients_all_departed_is_unfinished(tmp_path):
     assert not run.state.is_finished and not run.audit(tmp_path).is_finished
 
 
-def test_several_processes_give_the_same_result(tmp_path, monkeypatch):
+def test_several_processes_give_the_same_result(tmp_path, monkeypatch, is_segmented):
+    if is_segmented:
+        minimize_buffers(monkeypatch, 50)
     run = RecordedRun([40] * 100, batch_size=8).commit_windows()
     remove_last_row(run.records[3][0])
     run.records[70][0].weights_version += 1
@@ -228,11 +238,12 @@ def test_a_run_without_steps_is_unverified(tmp_path):
     assert start_run().audit(tmp_path).status == "unverified"
 
 
-def test_repeated_sample_fails(tmp_path):
+def test_repeated_sample_fails(tmp_path, is_segmented):
     run = build_run()
     first, second = run.records[0][:2]
     second.indices = first.indices[:4] + second.indices[4:]
-    assert_violation(run.audit(tmp_path), "P2", "is in steps 1 and 5")
+    text = "is in step 5 and in an earlier one" if is_segmented else "is in steps 1 and 5"
+    assert_violation(run.audit(tmp_path), "P2", text)
 
 
 def test_repeated_sample_within_a_step_fails(tmp_path):

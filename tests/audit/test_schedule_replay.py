@@ -23,7 +23,7 @@ def test_replay_states_the_staleness_that_was_reached(run, tmp_path):
     result, history = audit_entries(run.entries, tmp_path / "records", None)
     assert result.passed
     replay = history.schedule
-    assert replay.weights_versions[:10] == [0, 0, 1, 2, 3, 3, 3, 4, 8, 9]
+    assert list(replay.weights_versions[:10]) == [0, 0, 1, 2, 3, 3, 3, 4, 8, 9]
     assert (replay.max_staleness_steps, replay.client_training_fraction) == (10, 24 / 80)
     assert [change.step for change in replay.changes] == [0, 12, 18]
     page = render_report(result, history)

@@ -13,7 +13,7 @@ import msgspec
 from gpsl.consensus.interface import Entry
 from gpsl.errors import GpslError
 from gpsl.storage.files import write_file_atomically
-from gpsl.storage.records import encode_record, iterate_records
+from gpsl.storage.records import encode_record, iterate_record_blocks
 
 MAGIC = b"gpsl-ledger-1\n"
 
@@ -30,17 +30,17 @@ def write_ledger(path: Path, entries: Iterable[Entry]) -> None:
 
 
 def read_ledger(path: Path) -> Iterator[Entry]:
+    decoder, entry_count = msgspec.msgpack.Decoder(Entry), 0
     try:
-        content = path.read_bytes()
+        with path.open("rb") as file:
+            if file.read(len(MAGIC)) != MAGIC:
+                raise GpslError(f"{path} is not a ledger file of format 1")
+        for _, payloads in iterate_record_blocks(path, len(MAGIC), path.stat().st_size):
+            for payload in payloads:
+                if not payload:
+                    return
+                yield decoder.decode(payload)
+                entry_count += 1
     except OSError as error:
         raise GpslError(f"cannot read the ledger {path}: {error.strerror}") from error
-    if not content.startswith(MAGIC):
-        raise GpslError(f"{path} is not a ledger file of format 1")
-    decoder = msgspec.msgpack.Decoder(Entry)
-    entry_count = 0
-    for payload in iterate_records(memoryview(content)[len(MAGIC) :]):
-        if not payload:
-            return
-        yield decoder.decode(payload)
-        entry_count += 1
     raise GpslError(f"the ledger {path} is truncated or corrupt after {entry_count} entries")

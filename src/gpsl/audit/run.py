@@ -7,7 +7,7 @@ from pathlib import Path
 import numpy as np
 
 from gpsl.audit.checks.chain_check import ChainCheck
-from gpsl.audit.checks.client_evidence import EvidenceReader
+from gpsl.audit.checks.client_evidence import EvidenceCheck
 from gpsl.audit.checks.sample_check import SampleCheck
 from gpsl.audit.checks.sampling_check import FALSE_REJECTION_PROBABILITY, check_sampling
 from gpsl.audit.ledger_file import read_ledger
@@ -50,7 +50,7 @@ def audit_entries(
     findings = Findings()
     log = extract_run(entries, run_id, findings)
     history, is_last_run = replay_run(log, findings), log.successor is None
-    del log  # The decoded commands of a long run take much memory.
+    del log  # This deletes its temporary file.
     if not (history.commits or history.abandonment):
         findings.add_missing_evidence("no step has committed")
     chains, samples = ChainCheck(history, findings, earlier_chain_sizes), SampleCheck(history, findings)
@@ -61,15 +61,13 @@ def audit_entries(
     if records_directory:
         directories = [records_directory / name / history.run_id.hex() for name in names]
         link_counts = list(map(chains.check_chains, names, directories))
-    unverified_clients, restart_rows, record_count = [], list[int](), 0
-    for client, evidence in enumerate(EvidenceReader(history, chains, directories).iterate_evidence()):
-        findings.add_findings(evidence.findings)
-        record_count += evidence.record_count
-        restart_rows += evidence.samples.restart_rows if evidence.samples else []
-        if not samples.check_client(client, evidence.samples) or (
-            evidence.record_count and not link_counts[client]
-        ):
-            unverified_clients.append(names[client])
+    evidence = EvidenceCheck(history, chains, samples, findings, directories)
+    evidence.check_records()
+    unverified_clients = [
+        name
+        for client, name in enumerate(names)
+        if samples.is_incomplete[client] or (evidence.record_counts[client] and not link_counts[client])
+    ]
     if unverified_clients:
         findings.add_missing_evidence(
             f"records are missing or incomplete for {len(unverified_clients):,} of "
@@ -88,13 +86,13 @@ def audit_entries(
             "gpsl 0.3.0 committed them without their client-side update",
         )
     statistics, threshold = check_sampling(
-        history, samples.get_used_clients(), samples.labels, findings, restart_rows
+        history, samples.used_clients, samples.labels, findings, list(samples.restart_rows.values())
     )
 
     epochs = _summarize_epochs(history)
     losses = [
         EpochLoss.from_counts(epoch.index, epoch.holdings, epoch.missing, len(epoch.unknown_clients))
-        for epoch in history.epochs[: history.settings.training.epochs]
+        for epoch in history.own_epochs
     ]
     dropped_samples = sum(loss.dropped_samples for loss in losses)
     summaries: dict[Promise, str] = {
@@ -102,7 +100,7 @@ def audit_entries(
         "P2": f"{len(history.row_clients):,} samples without a repeat; "
         f"closed epochs: {sum(epoch.is_closed for epoch in epochs):,}",
         "P3": f"{chains.chain_count:,} chains of up to {len(history.commits):,} commits, "
-        f"{record_count:,} uses of weights",
+        f"{sum(evidence.record_counts):,} uses of weights",
         "P4": f"{dropped_samples:,} samples dropped; "
         f"epochs without a loss: {sum(loss.is_complete for loss in losses):,} of {len(losses):,}",
         "P5": f"{2 * len(statistics):,} tests at a family-wise level of {FALSE_REJECTION_PROBABILITY:g}",
@@ -189,8 +187,7 @@ def _summarize_epochs(history: History) -> list[EpochSummary]:
 
 
 def _summarize_deciles(history: History) -> list[DecileSummary]:
-    """Sum over the run's own epochs. The one after them only lends samples to the last step."""
-    epochs = history.epochs[: history.settings.training.epochs]
+    epochs = history.own_epochs
     zeros = np.zeros(len(history.client_names), np.int64)
     registered = sum((epoch.holdings for epoch in epochs), zeros)
     dropped = sum((epoch.missing for epoch in epochs), zeros)

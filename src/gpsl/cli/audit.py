@@ -108,9 +108,7 @@ def _audit_source(
     if directory and not bundle:
         return audit_entries(read_ledger(directory / "ledger"), records or directory / "records", run_id)
     if not directory and (bundle_name := bundle or os.environ.get("GPSL_BUNDLE")):
-        from gpsl.processes import run_event_loop
-
         earlier_chain_sizes = measure_chain_sizes(records) if records else None
-        entries = run_event_loop(load_operator(Path(bundle_name)).read_ledger())
+        entries = load_operator(Path(bundle_name)).iterate_ledger()
         return audit_entries(entries, records, run_id, earlier_chain_sizes)
     raise ConfigurationError("pass either the output directory of a simulation or --bundle")

@@ -73,12 +73,11 @@ def fetch_evaluations(
     from gpsl.audit.replay.history import extract_run
     from gpsl.audit.result import Findings
     from gpsl.ledger.commands import RecordBuild, RecordEvaluation
-    from gpsl.processes import run_event_loop
 
-    log = extract_run(run_event_loop(operator.read_ledger()), run_id.hex(), Findings())
+    log = extract_run(operator.iterate_ledger(), run_id.hex(), Findings())
     groups: list[list[RecordEvaluation]] = [[]]
     build = None
-    for command in (logged.command for logged in log.commands):
+    for command in (logged.command for logged in log.iterate_commands()):
         if isinstance(command, RecordEvaluation):
             groups[-1].append(command)
         elif isinstance(command, RecordBuild) and is_single_code:

@@ -66,7 +66,7 @@ def run_reissue(
         operator = load_operator(require_bundle(), timeout_s)
         template = read_bundle_file(require_bundle())
         try:
-            roster = replay_roster(run_event_loop(operator.read_ledger()), read_revocations(require_bundle()))
+            roster = replay_roster(operator.iterate_ledger(), read_revocations(require_bundle()))
         except NoLeaderError:  # The others may be waiting for the replica that has lost its bundle.
             if replica is None or not template.clients:
                 raise

@@ -41,12 +41,11 @@ def run_change(
     from gpsl.deployment.cluster_file import load_cluster_file
     from gpsl.deployment.provision import issue_changed_bundles
     from gpsl.deployment.roster import replay_roster
-    from gpsl.processes import run_event_loop
     from gpsl.protocol import operator_messages as api
 
     bundle, addresses = load_bundle(bundle_dir, "operator"), load_cluster_file(cluster_path).replicas
     operator, request = load_operator(bundle_dir, timeout_s), api.ChangeReplicas(addresses)
-    initial_clients = bundle.clients or replay_roster(run_event_loop(operator.read_ledger())).initial_clients
+    initial_clients = bundle.clients or replay_roster(operator.iterate_ledger()).initial_clients
 
     def commit_change() -> "ReplicaSet":
         return _wait_for_replicas(operator, request, lambda found: found.has_target(addresses), timeout_s)

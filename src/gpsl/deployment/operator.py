@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import os
 import ssl
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import AsyncIterator, Callable, Collection, Iterator, Sequence
 from typing import Any, TypeVar
 
 import msgspec
@@ -203,11 +203,24 @@ class Operator:
 
     async def read_ledger(self) -> list[Entry]:
         """Return the entries that had committed when the call began."""
-        last_index = (await self.call_leader(api.GetStatus(), api.ReplicaStatus)).applied_index
-        entries: list[Entry] = []
-        while len(entries) < last_index:
-            entries += (await self.call_leader(api.ReadLedger(len(entries) + 1), api.LedgerPage)).entries
-        return entries
+        return [entry async for page in self._iterate_ledger_pages() for entry in page]
+
+    def iterate_ledger(self) -> Iterator[Entry]:
+        """Like `read_ledger`, with one page in memory at a time. No event loop may be running."""
+        pages = self._iterate_ledger_pages()
+
+        async def read_page() -> list[Entry]:
+            return await anext(pages, [])
+
+        with asyncio.Runner() as runner:
+            while page := runner.run(read_page()):
+                yield from page
+
+    async def _iterate_ledger_pages(self) -> AsyncIterator[list[Entry]]:
+        index, last_index = 0, (await self.call_leader(api.GetStatus(), api.ReplicaStatus)).applied_index
+        while index < last_index:
+            yield (page := (await self.call_leader(api.ReadLedger(index + 1), api.LedgerPage)).entries)
+            index += len(page)
 
     async def _request_status(
         self, replica: int, request: api.OperatorRequest, delay_s: float = 0

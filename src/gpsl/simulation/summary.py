@@ -7,7 +7,7 @@ from typing import Any
 
 import msgspec
 
-from gpsl.audit.replay.schedule_replay import ScheduleReplay, list_extension_steps
+from gpsl.audit.replay.schedule_replay import ScheduleReplay
 from gpsl.consensus.interface import Entry
 from gpsl.ledger import commands
 from gpsl.protocol.operator_messages import RunStatus
@@ -30,24 +30,22 @@ def summarize_ledger(
     events: list[dict[str, Any]] = []
     borrowed_by_epoch: dict[int, int] = {}
     evaluation: dict[str, Any] | None = None
-    initialization: commands.InitializeRun | None = None
-    decoded_commands: list[commands.Command] = []
+    replay: ScheduleReplay | None = None
     epochs = abandoned_count = 0
     for entry in entries:
         if not entry.payload:
             continue
         record = commands.decode_record(entry.payload)
-        if not isinstance(record.command, commands.DrawBlock):  # These are most of the ledger's bytes.
-            decoded_commands.append(record.command)
+        if replay:
+            replay.apply_command(record.command)
         match command := record.command:
             case commands.StartRun():
                 epochs, abandoned_count = command.settings.training.epochs, len(windows)
                 events, borrowed_by_epoch, evaluation = [], {}, None
-                skipped_backward_windows: list[int] = []
                 if command.predecessor:
                     events += _describe_departures(command.predecessor.membership[0])
             case commands.InitializeRun():
-                initialization = command
+                replay = ScheduleReplay(command)
             case commands.RegisterClients():
                 names.update(dict.fromkeys(name for name, _ in command.certificates))
             case commands.CommitWindow():
@@ -61,10 +59,6 @@ def summarize_ledger(
                 events += [
                     {"event": "deferral", "client": client, "step": step} for client in command.clients
                 ]
-            case commands.SkipBackward():
-                skipped_backward_windows += command.windows
-            case commands.RestoreBackward():
-                skipped_backward_windows = [w for w in skipped_backward_windows if w not in command.windows]
             case commands.ReadmitClient():
                 events.append({"event": "return", "client": command.client, "step": command.step})
             case commands.DropSamples():
@@ -90,14 +84,7 @@ def summarize_ledger(
     timed_windows = [window for window in windows if window[1] >= launched_at] or windows
     windows = windows[abandoned_count:]
     roster = list(names)
-    assert initialization and run.epoch is not None
-    replay = ScheduleReplay(
-        initialization,
-        (window for _, _, window in windows),
-        (),
-        skipped_backward_windows,
-        list_extension_steps(decoded_commands),
-    )
+    assert replay and run.epoch is not None
     return {
         "format_version": SUMMARY_FORMAT_VERSION,
         "run_id": run.run_id,
@@ -107,14 +94,14 @@ def summarize_ledger(
         **_measure_times(timed_windows, entries, launched_at, windows[0][0].index),
         "max_staleness_steps": replay.max_staleness_steps,
         "client_training_fraction": replay.client_training_fraction,
-        **msgspec.structs.asdict(initialization.pipeline),
+        **msgspec.structs.asdict(replay.pipeline),
         "schedules": [{"step": step, **msgspec.structs.asdict(new)} for step, new in replay.changes],
         "dropped_samples": run.dropped_samples,
         "epoch_losses": msgspec.to_builtins(run.epoch_losses),
         "borrowed_samples": borrowed_by_epoch.get(epochs, 0) if run.epoch >= epochs else 0,
         "borrowed_samples_by_epoch": [borrowed_by_epoch.get(epoch + 1, 0) for epoch in range(run.epoch)],
         "membership_events": [event | {"client": roster[event["client"]]} for event in events],
-        "skipped_backward_windows": skipped_backward_windows,
+        "skipped_backward_windows": sorted(replay.skipped_backward_windows),
         "batches_digest": hashlib.sha256(
             b"".join(window.samples_digest for _, _, window in windows)
         ).hexdigest(),

@@ -8,8 +8,10 @@ import functools
 import struct
 import zlib
 from collections.abc import Iterator
+from pathlib import Path
 
 RECORD_HEADER = struct.Struct("<II")
+BLOCK_BYTES = 2**15
 
 
 @functools.lru_cache(1024)
@@ -42,3 +44,21 @@ def iterate_records(buffer: bytes | memoryview) -> Iterator[memoryview]:
         if offset > end or crc32(payload, _compute_length_checksum(length)) != checksum:
             return
         yield payload
+
+
+def iterate_record_blocks(path: Path, start: int, stop: int) -> Iterator[tuple[int, list[memoryview]]]:
+    """Like `iterate_records`, for the bytes from `start` to `stop` of a file that may not fit in memory.
+
+    Yield about `BLOCK_BYTES` of payloads at a time, with the offset after the last one.
+    """
+    with path.open("rb") as file:
+        file.seek(start)
+        while start < stop and len(header := file.read(RECORD_HEADER.size)) == RECORD_HEADER.size:
+            length, max_length = RECORD_HEADER.unpack(header)[0], stop - start - len(header)
+            if length > max_length:
+                return
+            payloads = list(iterate_records(header + file.read(min(max(length, BLOCK_BYTES), max_length))))
+            if not payloads:
+                return
+            start = file.seek(start + sum(map(len, payloads)) + RECORD_HEADER.size * len(payloads))
+            yield start, payloads

@@ -1,12 +1,14 @@
 """Checks P3: each client's chain against the ledger's, and the weights that the client received."""
 
 import contextlib
+import functools
 import os
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 
 import numpy as np
 
+from gpsl.audit.replay import segments
 from gpsl.audit.replay.history import History
 from gpsl.audit.result import Findings
 from gpsl.client.records import CHAIN_FILE_NAME, SampleRecord, get_previous_run_path
@@ -38,10 +40,12 @@ class ChainCheck:
         self.chain_count = 0
         self._findings = findings
         self._history = history
-        self._planned_versions = history.schedule.weights_versions if history.schedule else []
-        self._links = bytes(history.chain)
-        """The ledger's chain, extended by what clients saw after the ledger was copied."""
-        self._weights_digests = [link.weights_digest for link in decode_links(self._links)]
+        self._planned_versions: Sequence[int] = history.schedule.weights_versions if history.schedule else []
+        self._later_links = b""
+        """What clients saw after the ledger was copied."""
+        self._get_weights_digest = functools.lru_cache(2 * segments.MAX_SEGMENT_WINDOWS)(
+            self._read_weights_digest
+        )
 
     def check_chains(self, name: str, directory: Path) -> int:
         """Return the longest chain's link count. Copies from before a disk was wiped count too."""
@@ -73,19 +77,21 @@ class ChainCheck:
         links = content[len(MAGIC) : len(content) - (len(content) - len(MAGIC)) % LINK_BYTES]
         if not self._is_final:
             self._check_lost_commits(name, content[len(MAGIC) : self._earlier_chain_sizes.get(path, 0)])
-        if not self._links.startswith(links[: len(self._links)]):
-            self._report_difference(name, links)
-        elif len(links) > len(self._links):
-            self._extend_chain(name, links[len(self._links) :])
+        if not links.startswith(expected_links := self._read_links(0, len(links) // LINK_BYTES)):
+            self._report_difference(name, links, expected_links)
+        elif len(links) > len(expected_links):
+            self._extend_chain(name, expected_links[-32:], links[len(expected_links) :])
         return len(links) // LINK_BYTES
 
     def check_weights(self, name: str, records: list[SampleRecord], findings: Findings) -> None:
         """Check all `records`: an obsolete attempt must not see uncommitted weights either."""
-        digests, planned = self._weights_digests, self._planned_versions
+        planned, commit_count = self._planned_versions, len(self._history.commits)
+        link_count = len(self._history.chain) + len(self._later_links) // LINK_BYTES
         for record in records:
             version = record.weights_version
-            has_known_plan = not self._may_be_replanned(record)
-            if version >= record.link_count or (version >= len(digests) and self._is_final):
+            # A continuation after the ledger's last commit may have planned the window again.
+            has_known_plan = not (self._may_continue and record.window >= commit_count < record.link_count)
+            if version >= record.link_count or (version >= link_count and self._is_final):
                 problem = "before its commit"
             elif (
                 has_known_plan
@@ -97,11 +103,11 @@ class ChainCheck:
             elif (
                 has_known_plan
                 and record.window >= len(planned) > 0
-                and version <= len(self._history.commits)
+                and version <= commit_count
                 and not self._was_discarded(record)
             ):
                 problem = "before the window was planned"
-            elif 0 <= version < len(digests) and record.weights_digest != digests[version]:
+            elif 0 <= version < link_count and record.weights_digest != self._get_weights_digest(version):
                 problem = "with other weights than the committed ones"
             else:
                 continue
@@ -109,45 +115,48 @@ class ChainCheck:
                 "P3", f"for window {record.window}, client {name!r} received version {version} {problem}"
             )
 
-    def _may_be_replanned(self, record: SampleRecord) -> bool:
-        """Return whether a continuation after the ledger's last commit may have planned `record`."""
-        commit_count = len(self._history.commits)
-        return self._may_continue and record.window >= commit_count and record.link_count > commit_count
+    def _read_links(self, first_index: int, link_count: int) -> bytes:
+        """Return up to `link_count` links of the ledger's chain, extended by what clients saw later."""
+        links = self._history.chain.read_links(first_index, link_count)
+        start = max(0, first_index - len(self._history.chain)) * LINK_BYTES
+        return links + self._later_links[start : start + link_count * LINK_BYTES - len(links)]
+
+    def _read_weights_digest(self, version: int) -> bytes:
+        return next(decode_links(self._read_links(version, 1))).weights_digest
 
     def _was_discarded(self, record: SampleRecord) -> bool:
         """Return whether `record` is of an obsolete attempt on a plan that a continuation replaced."""
-        schedule, commits = self._history.schedule, self._history.commits
-        is_committed = (
-            record.window < len(commits) and commits[record.window].window.attempt == record.attempt
+        schedule, window = self._history.schedule, record.window
+        was_planned = schedule and (window, record.weights_version) in schedule.discarded_versions
+        return (
+            bool(was_planned) and record.attempt not in self._history.commits[window : window + 1]["attempt"]
         )
-        was_planned = schedule and (record.window, record.weights_version) in schedule.discarded_versions
-        return bool(was_planned and not is_committed)
 
     def _check_lost_commits(self, name: str, earlier_links: bytes) -> None:
         chain = self._history.chain
-        last_hash = bytes(chain[-32:]) or self._history.run_id
-        if lost_count := count_valid_links(last_hash, earlier_links[len(chain) :]):
+        last_hash = chain[-1:].tobytes()[-32:] or self._history.run_id
+        if lost_count := count_valid_links(last_hash, earlier_links[len(chain) * LINK_BYTES :]):
             self._findings.add_violation(
                 "P3", f"client {name!r} saw {lost_count:,} commits that the cluster's ledger lacks"
             )
 
-    def _report_difference(self, name: str, links: bytes) -> None:
-        length = min(len(links), len(self._links))
-        seen = np.frombuffer(links, np.uint8, length)
+    def _report_difference(self, name: str, links: bytes, expected_links: bytes) -> None:
+        seen = np.frombuffer(links, np.uint8, len(expected_links))
         # The file is not fsynced, so a power loss can leave zero-filled ranges.
-        offsets = np.flatnonzero((seen != np.frombuffer(self._links, np.uint8, length)) & (seen != 0))
+        offsets = np.flatnonzero((seen != np.frombuffer(expected_links, np.uint8)) & (seen != 0))
         if len(offsets):
-            source = "the ledger's" if offsets[0] < len(self._history.chain) else "another client's"
+            source = (
+                "the ledger's" if offsets[0] // LINK_BYTES < len(self._history.chain) else "another client's"
+            )
             self._findings.add_violation(
                 "P3", f"the chain of client {name!r} differs from {source} at link {offsets[0] // LINK_BYTES}"
             )
 
-    def _extend_chain(self, name: str, links: bytes) -> None:
-        valid_count = count_valid_links(self._links[-32:] or self._history.run_id, links)
+    def _extend_chain(self, name: str, last_hash: bytes, links: bytes) -> None:
+        valid_count = count_valid_links(last_hash or self._history.run_id, links)
         if valid_count and self._is_final:
             self._findings.add_violation(
                 "P3", f"client {name!r} saw {valid_count} commits after the last one of the finished run"
             )
             return
-        self._links += links[: valid_count * LINK_BYTES]
-        self._weights_digests += [link.weights_digest for link in decode_links(links)][:valid_count]
+        self._later_links += links[: valid_count * LINK_BYTES]

@@ -1,6 +1,6 @@
 """Checks P1, P2 and P4: the samples that each client loaded, against the rows that the ledger implies."""
 
-import functools
+from collections.abc import Iterable
 
 import numpy as np
 
@@ -8,71 +8,92 @@ from gpsl.audit.checks.labels import RowLabels
 from gpsl.audit.checks.sample_decoding import ClientSamples
 from gpsl.audit.replay.epoch_replay import CLIENT_DTYPE, NO_CLIENT, Array
 from gpsl.audit.replay.history import History
+from gpsl.audit.replay.segments import Segment
 from gpsl.audit.result import Findings
+from gpsl.audit.spill import SpillArray
 
 
 class SampleCheck:
     def __init__(self, history: History, findings: Findings) -> None:
-        row_count = len(history.row_clients)
         initialization = history.initialization
-        self.labels = RowLabels(initialization.layout.label, row_count) if initialization else None
+        self.labels = RowLabels(initialization.layout.label) if initialization else None
         self.changed_list_count = 0
         """The boundary steps of single clients whose tail and head refer to different sample lists."""
+        self.used_clients = SpillArray(CLIENT_DTYPE)
+        """The client of each row: by the records where they exist, otherwise by the ledger."""
+        self.is_incomplete = np.zeros(len(history.client_names), bool)
+        """Whether each client lacks the record of a committed window in which it has a slot."""
+        self.restart_rows: dict[tuple[int, int], int] = {}
+        """`ClientSamples.restart_rows` for the whole run, by client and file number."""
         self._history = history
         self._findings = findings
-        self._observed_clients = np.full(row_count, NO_CLIENT, CLIENT_DTYPE)
         self._registered = np.array([epoch.registered for epoch in history.epochs])
-        self._row_counts = sum(
-            (epoch.used + epoch.borrowed - epoch.head_counts for epoch in history.epochs),
-            np.zeros(len(history.client_names), np.int64),
-        )
+        self._has_labels = np.zeros(len(history.client_names), bool)
+        self._used_samples: dict[int, tuple[int, Array]] = {}
+        """By client, its last epoch in the earlier segments and the packed bits of its used indices there."""
 
-    def get_used_clients(self) -> Array:
-        """Return the client of each row: by the records where they exist, otherwise by the ledger."""
-        observed = self._observed_clients
-        np.copyto(observed, self._history.row_clients, where=observed == NO_CLIENT)
-        return observed
+    def check_segment(self, segment: Segment, client_samples: Iterable[ClientSamples | None]) -> None:
+        """Call it for each segment in order, with the samples of all clients in order."""
+        observed_clients = np.full(len(segment.rows), NO_CLIENT, CLIENT_DTYPE)
+        if self.labels:
+            self.labels.begin_segment(len(segment.rows))
+        for client, samples in enumerate(client_samples):
+            if samples is None or not self._check_client(segment, observed_clients, client, samples):
+                self.is_incomplete[client] = True
+        np.copyto(observed_clients, segment.row_clients, where=observed_clients == NO_CLIENT)
+        self.used_clients.append_items(observed_clients)
+        if self.labels:
+            self.labels.finish_segment()
+            # The labels of only a part of the run would make a class look unevenly distributed.
+            is_last = segment.windows.stop == len(self._history.commits)
+            if is_last and (self.is_incomplete & self._has_labels).any():
+                self.labels.remove_clients(self.is_incomplete, self.used_clients)
 
-    def check_client(self, client: int, samples: ClientSamples | None) -> bool:
-        """Return whether the client has a record of every committed window in which it has a slot."""
-        if samples is None:
-            return False
+    def _check_client(
+        self, segment: Segment, observed_clients: Array, client: int, samples: ClientSamples
+    ) -> bool:
+        """Return whether the client has a record of every window of `segment` in which it has a slot."""
+        self.restart_rows |= {(client, number): row for number, row in samples.restart_rows.items()}
         if len(samples.windows) == 0:
-            return bool(self._row_counts[client] == 0)
-        self._check_epochs(client, samples)
-        self._check_boundary_steps(client, samples)
-        is_complete = self._check_rows(client, samples.rows, samples.windows)
-        # The labels of only a part of the run would make a class look unevenly distributed.
+            return bool(segment.row_counts[client] == 0)
+        self._check_epochs(segment, client, samples)
+        self._check_boundary_steps(segment, client, samples)
+        is_complete = self._check_rows(segment, observed_clients, client, samples)
         if is_complete and self.labels:
-            self.labels.add_labels(samples.rows, samples.labels)
+            self.labels.add_labels(samples.rows - segment.rows.start, samples.labels)
+            self._has_labels[client] = True
         return is_complete
 
-    def _check_rows(self, client: int, rows: Array, windows: Array) -> bool:
+    def _check_rows(
+        self, segment: Segment, observed_clients: Array, client: int, samples: ClientSamples
+    ) -> bool:
+        rows = samples.rows
         history, name = self._history, self._history.client_names[client]
         if (np.diff(rows) <= 0).any():
             rows, counts = np.unique(rows, return_counts=True)
             if (counts > 1).any():
                 step = self._get_step(rows[counts > 1][0])
                 self._findings.add_violation("P1", f"client {name!r} filled a slot of step {step} twice")
-        if (is_taken := self._observed_clients[rows] != NO_CLIENT).any():
+        offsets = rows - segment.rows.start
+        if (is_taken := observed_clients[offsets] != NO_CLIENT).any():
             step = self._get_step(rows[is_taken][0])
             self._findings.add_violation(
                 "P1", f"client {name!r} and another one filled a slot of step {step}"
             )
-        self._observed_clients[rows] = client
-        if (is_foreign := history.row_clients[rows] != client).any():
+        observed_clients[offsets] = client
+        if (is_foreign := segment.row_clients[offsets] != client).any():
             self._findings.add_violation(
                 "P4",
                 f"client {name!r} filled {is_foreign.sum()} slots that the logged draws give to other "
                 f"clients, first in step {self._get_step(rows[is_foreign][0])}",
             )
-        if len(rows) - np.count_nonzero(is_foreign) == self._row_counts[client]:
+        if len(rows) - np.count_nonzero(is_foreign) == segment.row_counts[client]:
             return True
-        missing_rows = np.setdiff1d(self._get_expected_rows(client), rows, assume_unique=True)
+        missing_rows = np.setdiff1d(segment.get_client_rows(client), rows, assume_unique=True)
         missing_windows = (
             np.searchsorted(history.window_steps, missing_rows // history.batch_size, "right") - 1
         )
-        if (is_omitted := np.isin(missing_windows, windows)).any():
+        if (is_omitted := np.isin(missing_windows, samples.windows)).any():
             self._findings.add_violation(
                 "P1",
                 f"client {name!r} left {is_omitted.sum()} of its slots unfilled, "
@@ -80,12 +101,15 @@ class SampleCheck:
             )
         return False
 
-    def _check_epochs(self, client: int, samples: ClientSamples) -> None:
+    def _check_epochs(self, segment: Segment, client: int, samples: ClientSamples) -> None:
         name = self._history.client_names[client]
-        rows, epochs, indices = self._translate_heads(client, samples)
+        rows, epochs, indices = self._translate_heads(segment, client, samples)
         if (is_unregistered := indices >= self._registered[epochs, client]).any():
             step = self._get_step(rows[is_unregistered][0])
             self._findings.add_violation("P2", f"in step {step}, client {name!r} used an unregistered sample")
+            self._check_earlier_uses(segment, client, *(a[~is_unregistered] for a in (rows, epochs, indices)))
+        else:
+            self._check_earlier_uses(segment, client, rows, epochs, indices)
         keys = epochs << 32 | indices
         sorted_keys = np.sort(keys)
         repeated_keys = sorted_keys[1:][sorted_keys[1:] == sorted_keys[:-1]]
@@ -105,10 +129,31 @@ class SampleCheck:
                 step = (unique_keys[counts > 1][0] >> 32) + 1
                 self._findings.add_violation("P1", f"step {step} has a sample of client {name!r} twice")
 
-    def _translate_heads(self, client: int, samples: ClientSamples) -> tuple[Array, Array, Array]:
+    def _check_earlier_uses(
+        self, segment: Segment, client: int, rows: Array, epochs: Array, indices: Array
+    ) -> None:
+        """Compare the registered `indices` with those of earlier segments, and keep them for later ones."""
+        epoch, bits = self._used_samples.get(client, (-1, np.empty(0, np.uint8)))
+        is_used, is_in_epoch = np.unpackbits(bits), epochs == epoch
+        if len(repeats := np.flatnonzero(is_used[indices[is_in_epoch]])):
+            index, row = indices[is_in_epoch][repeats[0]], rows[is_in_epoch][repeats[0]]
+            self._findings.add_violation(
+                "P2",
+                f"client {self._history.client_names[client]!r} repeated {len(repeats)} samples; "
+                f"sample {index} of epoch {epoch} is in step {self._get_step(row)} and in an earlier one",
+            )
+        if len(rows) and segment.windows.stop < len(self._history.commits):
+            if (last_epoch := int(epochs.max())) != epoch:
+                is_used = np.zeros(self._registered[last_epoch, client], np.uint8)
+            is_used[indices[epochs == last_epoch]] = 1
+            self._used_samples[client] = last_epoch, np.packbits(is_used)
+
+    def _translate_heads(
+        self, segment: Segment, client: int, samples: ClientSamples
+    ) -> tuple[Array, Array, Array]:
         """Return the rows, epochs and indices, with every index in the last sample list of its epoch."""
         rows, epochs, indices = samples.rows, samples.epochs, samples.indices
-        for epoch in self._history.epochs:
+        for epoch in segment.opened_epochs:
             old, new = epoch.head_allocations[client], epoch.allocations[client]
             if old and new and new != old and not new.keeps_indices(old):
                 head = np.flatnonzero(
@@ -120,11 +165,11 @@ class SampleCheck:
                 indices[head[: new.head_count]] = new.head_indices[: len(head)]
         return rows, epochs, indices
 
-    def _check_boundary_steps(self, client: int, samples: ClientSamples) -> None:
+    def _check_boundary_steps(self, segment: Segment, client: int, samples: ClientSamples) -> None:
         history, name = self._history, self._history.client_names[client]
-        for epoch in history.epochs[1:]:
+        for epoch in segment.opened_epochs:
             allocation = epoch.head_allocations[client]
-            if allocation is None or allocation.head_count == 0:
+            if epoch.index == 0 or allocation is None or allocation.head_count == 0:
                 continue
             step_row = epoch.first_row - epoch.first_row % history.batch_size
             start, stop = np.searchsorted(samples.rows, [step_row, step_row + history.batch_size])
@@ -145,11 +190,3 @@ class SampleCheck:
 
     def _get_step(self, row: int) -> int:
         return int(row) // self._history.batch_size + 1
-
-    def _get_expected_rows(self, client: int) -> Array:
-        start = int(self._row_counts[:client].sum())
-        return self._rows_by_client[start : start + int(self._row_counts[client])]
-
-    @functools.cached_property
-    def _rows_by_client(self) -> Array:
-        return np.argsort(self._history.row_clients, kind="stable")

@@ -1,17 +1,20 @@
 """Turns one client's records into the samples of its committed windows, and checks their form."""
 
+import itertools
 from typing import NamedTuple
 
 import numpy as np
 
+from gpsl.audit.checks.record_scanner import ScannedFile
 from gpsl.audit.replay.epoch_replay import UINT32, Array
 from gpsl.audit.replay.history import History
+from gpsl.audit.replay.segments import Segment
 from gpsl.audit.result import Findings
 from gpsl.client.records import SampleRecord, merge_revisions
 
 
 class ClientSamples(NamedTuple):
-    """One client's committed samples, in the order of its records."""
+    """One client's committed samples of one segment, in the order of its records."""
 
     rows: Array
     epochs: Array
@@ -19,20 +22,21 @@ class ClientSamples(NamedTuple):
     labels: bytes
     windows: Array
     """The committed windows of which the client has a record."""
-    restart_rows: list[int]
-    """The first row after the windows of each earlier start of the client. Labels may change there."""
+    restart_rows: dict[int, int]
+    """The first row after the windows of each file but the last, by file number. Labels may change there."""
 
 
 class SampleDecoder:
-    def __init__(self, history: History) -> None:
-        self._history = history
-        self._attempts = {commit.window.window: commit.window.attempt for commit in history.commits}
+    def __init__(self, history: History, segment: Segment) -> None:
+        self._history, self._segment = history, segment
+        self._attempts = dict(zip(segment.windows, segment.commits["attempt"].tolist(), strict=True))
+        self._revisable_windows = set(itertools.compress(segment.windows, segment.commits["is_revisable"]))
         self._epoch_rows = np.array([epoch.first_row for epoch in history.epochs], np.int64)
 
     def decode_records(
-        self, client: int, files: list[list[SampleRecord]], findings: Findings
+        self, client: int, files: list[ScannedFile[SampleRecord]], findings: Findings
     ) -> ClientSamples | None:
-        records = [record for file in files for record in file]
+        records = [record for file in files for record in file.records]
         committed = self._select_committed_records(self._history.client_names[client], records, findings)
         withdrawals = self._history.withdrawals.get(client, [])
         merged = merge_revisions(committed, withdrawals)
@@ -40,24 +44,31 @@ class SampleDecoder:
             merged = [r for r in merged if r.window not in windows or self._has_committed_rows(client, r)]
         return self._decode_samples(client, merged, self._find_restart_rows(files), findings)
 
-    def _find_unfinished_windows(self, files: list[list[SampleRecord]]) -> set[int]:
+    def _find_unfinished_windows(self, files: list[ScannedFile[SampleRecord]]) -> set[int]:
         """Return the windows whose last revision a copy or a backup of `files` may lack."""
-        return self._history.revisable_windows and self._history.revisable_windows.intersection(
-            record.window for file in files for record in file if record.window + 1 >= file[-1].link_count
+        return self._revisable_windows and self._revisable_windows.intersection(
+            record.window
+            for index, records in files
+            for record in records
+            if record.window + 1 >= index.last_link_count
         )
 
     def _has_committed_rows(self, client: int, record: SampleRecord) -> bool:
-        history = self._history
+        history, segment = self._history, self._segment
         start, stop = history.window_steps[record.window : record.window + 2] * history.batch_size
-        offsets = np.flatnonzero(history.row_clients[start:stop] == client)
+        offsets = np.flatnonzero(segment.row_clients[start - segment.rows.start :][: stop - start] == client)
         return np.array_equal(np.frombuffer(record.offsets, UINT32), offsets)
 
-    def _find_restart_rows(self, files: list[list[SampleRecord]]) -> list[int]:
+    def _find_restart_rows(self, files: list[ScannedFile[SampleRecord]]) -> dict[int, int]:
         last_windows = (
-            max((r.window for r in file if self._attempts.get(r.window) == r.attempt), default=-1)
+            max((r.window for r in file.records if self._attempts.get(r.window) == r.attempt), default=-1)
             for file in files[:-1]
         )
-        return [int(self._history.window_steps[w + 1]) * self._history.batch_size for w in last_windows]
+        return {
+            number: int(self._history.window_steps[window + 1]) * self._history.batch_size
+            for number, window in enumerate(last_windows)
+            if window >= 0
+        }
 
     def _select_committed_records(
         self, name: str, records: list[SampleRecord], findings: Findings
@@ -74,7 +85,7 @@ class SampleDecoder:
         return list(distinct.values())
 
     def _decode_samples(
-        self, client: int, records: list[SampleRecord], restart_rows: list[int], findings: Findings
+        self, client: int, records: list[SampleRecord], restart_rows: dict[int, int], findings: Findings
     ) -> ClientSamples | None:
         history, name = self._history, self._history.client_names[client]
         windows = np.array([record.window for record in records], np.int64)
@@ -108,6 +119,7 @@ class SampleDecoder:
             allocations = [replay.allocations[client]]
             if (
                 replay.head_allocations is not replay.allocations
+                and replay.first_row in self._segment.rows
                 and sum(s[2] for s in segments if s[:2] == (epoch, digest)) <= replay.borrowed[client]
             ):
                 allocations.append(replay.head_allocations[client])

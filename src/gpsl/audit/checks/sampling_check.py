@@ -20,6 +20,7 @@ from gpsl.audit.parallel import map_jobs
 from gpsl.audit.replay.epoch_replay import Array
 from gpsl.audit.replay.history import History
 from gpsl.audit.result import CountStatistics, Family, Findings
+from gpsl.audit.spill import SpillArray
 from gpsl.deciles import DECILE_COUNT
 
 SPAN_STEPS = (1, 16, 256)
@@ -33,7 +34,7 @@ UNREADABLE_SLOTS_PER_STRATUM = 8
 class _Categories(NamedTuple):
     family: Family
     names: list[str]
-    values: Array
+    values: SpillArray
     """For each row, an index into `value_categories`, or the packed bits of its categories."""
     value_categories: Array
     stratum_bounds: Array
@@ -65,7 +66,7 @@ class _Categories(NamedTuple):
 
 def check_sampling(
     history: History,
-    used_clients: Array,
+    used_clients: SpillArray,
     labels: RowLabels | None,
     findings: Findings,
     restart_rows: Sequence[int] = (),
@@ -74,7 +75,7 @@ def check_sampling(
     families = _build_client_families(history, used_clients) if history.strata else []
     if labels and not labels.is_supported:
         findings.add_note("P5", "classes are not tested: labels are not class indices or multi-label vectors")
-    elif labels and labels.values is not None and labels.class_count:
+    elif labels and labels.class_count:
         drop_rows = [row for row, _ in history.unreadable_slots[::UNREADABLE_SLOTS_PER_STRATUM]]
         first_rows = [stratum.first_row for stratum in history.strata]
         bounds = np.unique([*first_rows, *drop_rows, *restart_rows, len(used_clients)])
@@ -99,11 +100,20 @@ def check_sampling(
     return statistics, threshold
 
 
-def _build_client_families(history: History, used_clients: Array) -> list[_Categories]:
-    slots = used_clients
-    if history.unreadable_slots:
-        slots = np.insert(slots, *np.array(history.unreadable_slots).T)
-    bounds = np.array([stratum.first_slot for stratum in history.strata] + [len(slots)])
+def _insert_unreadable_slots(history: History, used_clients: SpillArray) -> SpillArray:
+    slots, first_row = SpillArray(used_clients.dtype), 0
+    rows, clients = np.array(history.unreadable_slots).T
+    for chunk in used_clients.iterate_chunks():
+        start, stop = np.searchsorted(rows, [first_row, first_row + len(chunk)])
+        slots.append_items(np.insert(chunk, rows[start:stop] - first_row, clients[start:stop]))
+        first_row += len(chunk)
+    slots.append_items(clients[rows == first_row])
+    return slots
+
+
+def _build_client_families(history: History, used_clients: SpillArray) -> list[_Categories]:
+    slots = _insert_unreadable_slots(history, used_clients) if history.unreadable_slots else used_clients
+    bounds = np.minimum([stratum.first_slot for stratum in history.strata] + [len(slots)], len(slots))
     pools = np.array([stratum.pool for stratum in history.strata])
     deciles = history.client_deciles
     decile_pools = np.stack([pools[:, deciles == index].sum(axis=1) for index in range(DECILE_COUNT)], axis=1)

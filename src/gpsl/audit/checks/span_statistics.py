@@ -68,38 +68,38 @@ def compute_span_sums(
     The end of each of `censored_strata` depends on its slots.
     """
     span_counts = -(-np.diff(stratum_bounds) // span_rows)
-    strata = np.repeat(np.arange(len(span_counts)), span_counts)
-    consumed = (np.arange(len(strata)) - (span_counts.cumsum() - span_counts)[strata]) * span_rows
-    bounds = np.append(stratum_bounds[strata] + consumed, stratum_bounds[-1])
-    remaining_sizes = np.maximum(pool_sizes[strata] - consumed, 1).astype(float)[:, None]
-    seen_sizes = np.diff(bounds).astype(float)[:, None]
-    is_censored = np.isin(strata, censored_strata)[:, None]
-    span_sizes = np.where(is_censored, np.minimum(span_rows, remaining_sizes), seen_sizes)
-    spreads = _compute_spreads(span_sizes, remaining_sizes)
-    checkpoints = np.arange(len(strata)) * _CHECKPOINT_COUNT // len(strata)
-
+    first_spans, span_count = span_counts.cumsum() - span_counts, int(span_counts.sum())
+    is_censored = np.isin(np.arange(len(span_counts)), censored_strata)
     category_count = pool_ends.shape[1]
     observed = np.zeros(category_count, np.int64)
     sums = np.zeros((5, _CHECKPOINT_COUNT, category_count))
     chunk_spans = max(1, min(_CHUNK_CELLS // category_count, _CHUNK_ROWS // span_rows))
-    for start in range(0, len(strata), chunk_spans):
-        chunk = slice(start, start + chunk_spans)
-        counts = count_rows(bounds[start : start + chunk_spans + 1])
+    for start in range(0, span_count, chunk_spans):
+        spans = np.arange(start, min(start + chunk_spans, span_count))
+        strata = np.searchsorted(first_spans, spans, "right") - 1
+        consumed = (spans - first_spans[strata]) * span_rows
+        starts = stratum_bounds[strata] + consumed
+        bounds = np.append(starts, min(starts[-1] + span_rows, stratum_bounds[strata[-1] + 1]))
+        remaining_sizes = np.maximum(pool_sizes[strata] - consumed, 1).astype(float)[:, None]
+        seen_sizes = np.diff(bounds).astype(float)[:, None]
+        span_sizes = np.where(is_censored[strata, None], np.minimum(span_rows, remaining_sizes), seen_sizes)
+        spreads = _compute_spreads(span_sizes, remaining_sizes)
+        counts = count_rows(bounds)
         cumulative = observed + counts.cumsum(axis=0)
         observed = cumulative[-1]
-        fractions = (pool_ends[strata[chunk]] - cumulative + counts) / remaining_sizes[chunk]
-        deviations = counts - span_sizes[chunk] * fractions
-        variances = np.maximum(spreads[chunk] * fractions * (1 - fractions), 0)
+        fractions = (pool_ends[strata] - cumulative + counts) / remaining_sizes
+        deviations = counts - span_sizes * fractions
+        variances = np.maximum(spreads * fractions * (1 - fractions), 0)
         weights = 1 / (1 + 3 * variances)
         unseen_variances: Array | float = 0.0
-        if (unseen_sizes := span_sizes[chunk] - seen_sizes[chunk]).any():
-            later_sizes = np.maximum(remaining_sizes[chunk] - seen_sizes[chunk], 1)
-            later = np.clip((pool_ends[strata[chunk]] - cumulative) / later_sizes, 0, 1)
+        if (unseen_sizes := span_sizes - seen_sizes).any():
+            later_sizes = np.maximum(remaining_sizes - seen_sizes, 1)
+            later = np.clip((pool_ends[strata] - cumulative) / later_sizes, 0, 1)
             deviations += unseen_sizes * later
             unseen_variances = _compute_spreads(unseen_sizes, later_sizes) * later * (1 - later)
         squares = (deviations * deviations + unseen_variances) * weights
         terms = (deviations, variances, squares, np.minimum(squares, _SQUARE_CAP), variances * weights)
-        indices, firsts = np.unique(checkpoints[chunk], return_index=True)
+        indices, firsts = np.unique(spans * _CHECKPOINT_COUNT // span_count, return_index=True)
         for term_sums, term in zip(sums, terms, strict=True):
             term_sums[indices] += np.add.reduceat(term, firsts, axis=0)
 

@@ -31,13 +31,9 @@ class Strata:
         self.row_count = 0
         self.has_new_pool = True
         self._history = history
-        self._row_parts: list[Array] = [np.empty(0, CLIENT_DTYPE)]
         self._is_eligible: Array = np.empty(0, bool)
         self._earlier_pool: _EarlierPool | None = None
         self._voided_heads: list[tuple[Array, Array]] = []
-
-    def get_row_clients(self) -> Array:
-        return np.concatenate(self._row_parts)
 
     def prepare_removal(self, epoch: EpochReplay) -> None:
         """Call it before a client departs or is deferred."""
@@ -82,15 +78,16 @@ class Strata:
 
     def append_slots(self, slots: Slots, new_pool: Array | None) -> None:
         """`new_pool` starts a stratum."""
-        history, (clients, _, is_readable) = self._history, slots
+        history, (clients, positions, is_readable) = self._history, slots
         if new_pool is not None and len(clients):
             first_slot = self.row_count + len(history.unreadable_slots)
             history.strata.append(Stratum(self.row_count, first_slot, new_pool))
         if not is_readable.all():
             for count, offset in enumerate(np.flatnonzero(~is_readable).tolist()):
                 history.unreadable_slots.append((self.row_count + offset - count, int(clients[offset])))
-            clients = clients[is_readable]
-        self._row_parts.append(clients)
+            clients, positions = clients[is_readable], positions[is_readable]
+        history.row_clients.append_items(clients)
+        history.row_positions.append_items(positions)
         self.row_count += len(clients)
 
     def _censor_stratum(self) -> None:

@@ -8,21 +8,35 @@ import dataclasses
 import functools
 import hashlib
 import itertools
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
 import numpy as np
 
 from gpsl.audit.replay.deferred_steps import DeferredSteps
-from gpsl.audit.replay.epoch_replay import CLIENT_DTYPE, Array, EpochReplay
+from gpsl.audit.replay.epoch_replay import CLIENT_DTYPE, UINT32, Array, EpochReplay
 from gpsl.audit.replay.schedule_replay import ScheduleReplay
 from gpsl.audit.result import Drop, Findings
+from gpsl.audit.spill import SpillArray, SpillList
 from gpsl.consensus.interface import Entry
 from gpsl.deciles import assign_size_deciles
 from gpsl.errors import GpslError
 from gpsl.ledger import commands
+from gpsl.ledger.chain import LINK_BYTES
 from gpsl.ledger.commands import StartRun
 from gpsl.settings import RunSettings
+
+COMMIT_DTYPE = np.dtype(
+    [
+        ("completed_steps", np.int64),  # The number of steps up to the end of this window.
+        ("attempt", np.uint64),
+        ("term", np.uint64),
+        ("time", float),
+        ("requested_at", float),
+        ("mean_loss", float),
+        ("is_revisable", bool),  # It may have holes, and so several revisions in a client's records.
+    ]
+)
 
 
 class LoggedCommand(NamedTuple):
@@ -39,16 +53,37 @@ class RunLog(NamedTuple):
     client_names: list[str]
     initial_clients: set[int]
     """The clients with a valid certificate when the run started."""
-    commands: list[LoggedCommand]
+    entries: SpillList[Entry]
+    """From the one that starts the run on."""
     successor: StartRun | None
 
+    def iterate_commands(self) -> Iterator[LoggedCommand]:
+        for entry in self.entries:
+            record = commands.decode_record(entry.payload)
+            if isinstance(command := record.command, StartRun):
+                for inherited in command.predecessor.membership if command.predecessor else ():
+                    yield LoggedCommand(entry.index, entry.term, record.time, b"", inherited)
+            else:
+                is_link = isinstance(command, (commands.InitializeRun, commands.CommitWindow))
+                digest = hashlib.sha256(entry.payload).digest() if is_link else b""
+                yield LoggedCommand(entry.index, entry.term, record.time, digest, command)
 
-class Commit(NamedTuple):
-    completed_steps: int
-    """The number of steps up to the end of this window."""
-    term: int
-    time: float
-    window: commands.CommitWindow
+
+class RecomputedChain(SpillArray):
+    """The links that the ledger implies, as a `gpsl.ledger.chain.ChainStore` that only appends."""
+
+    def __init__(self) -> None:
+        super().__init__((np.uint8, LINK_BYTES))
+
+    def read_links(self, first_index: int, link_count: int) -> bytes:
+        return self[first_index : first_index + link_count].tobytes()
+
+    def write_links(self, first_index: int, links: bytes) -> None:
+        assert first_index == len(self)
+        self.append_items(links)
+
+    def get_link_count(self) -> int:
+        return len(self)
 
 
 class Stratum(NamedTuple):
@@ -66,10 +101,13 @@ class History:
     settings: RunSettings
     client_names: list[str]
     initialization: commands.InitializeRun | None = None
-    commits: list[Commit] = dataclasses.field(default_factory=list)
-    chain: bytearray = dataclasses.field(default_factory=bytearray)
-    """The recomputed links."""
-    row_clients: Array = dataclasses.field(default_factory=lambda: np.empty(0, CLIENT_DTYPE))
+    schedule: ScheduleReplay | None = None
+    step_count: int = 0
+    commits: SpillArray = dataclasses.field(default_factory=lambda: SpillArray(COMMIT_DTYPE))
+    """Indexed by window."""
+    chain: RecomputedChain = dataclasses.field(default_factory=RecomputedChain)
+    row_clients: SpillArray = dataclasses.field(default_factory=lambda: SpillArray(CLIENT_DTYPE))
+    row_positions: SpillArray = dataclasses.field(default_factory=lambda: SpillArray(UINT32))
     unreadable_slots: list[tuple[int, int]] = dataclasses.field(default_factory=list)
     """For each tested slot without a row (`gpsl.audit.checks.strata`), the next row and its client."""
     strata: list[Stratum] = dataclasses.field(default_factory=list)
@@ -81,12 +119,8 @@ class History:
     evaluations: list[commands.RecordEvaluation] = dataclasses.field(default_factory=list)
     continuations: list[tuple[int, commands.ContinueRun]] = dataclasses.field(default_factory=list)
     """Each with the steps that had committed. `settings` has the last one's limits."""
-    extension_steps: set[int] = dataclasses.field(default_factory=set)
     withdrawals: dict[int, list[commands.Withdrawal]] = dataclasses.field(default_factory=dict)
     """By client."""
-    skipped_backward_windows: set[int] = dataclasses.field(default_factory=set)
-    revisable_windows: set[int] = dataclasses.field(default_factory=set)
-    """Those that may have holes, and so several revisions in a client's records."""
     builds: list[commands.RecordBuild] = dataclasses.field(default_factory=list)
     activities: dict[int, commands.ClientActivity] = dataclasses.field(default_factory=dict)
     is_finished: bool = False
@@ -99,8 +133,13 @@ class History:
         return self.settings.training.batch_size
 
     @property
-    def step_count(self) -> int:
-        return self.commits[-1].completed_steps if self.commits else 0
+    def own_epochs(self) -> list[EpochReplay]:
+        """Without the epoch after the last, which only lends samples to the last step."""
+        return self.epochs[: self.settings.training.epochs]
+
+    @property
+    def skipped_backward_windows(self) -> set[int]:
+        return self.schedule.skipped_backward_windows if self.schedule else set()
 
     @property
     def is_exact(self) -> bool:
@@ -112,19 +151,9 @@ class History:
         return not has_deferral and (is_synchronous or self.initialization.gradient_bytes == 0)
 
     @functools.cached_property
-    def schedule(self) -> ScheduleReplay | None:
-        windows = (commit.window for commit in self.commits)
-        replanned_steps = {step for step, command in self.continuations if command.replans_windows}
-        if self.initialization is None:
-            return None
-        return ScheduleReplay(
-            self.initialization, windows, replanned_steps, self.skipped_backward_windows, self.extension_steps
-        )
-
-    @functools.cached_property
     def window_steps(self) -> Array:
         """The completed steps before each committed window, and after the last."""
-        return np.array([0] + [commit.completed_steps for commit in self.commits])
+        return np.append(0, self.commits.read_field("completed_steps"))
 
     @functools.cached_property
     def client_sizes(self) -> Array:
@@ -155,8 +184,7 @@ def extract_run(entries: Iterable[Entry], run_id: str | None, findings: Findings
         previous = entry
         if not entry.payload:
             continue
-        record = commands.decode_record(entry.payload)
-        match command := record.command:
+        match command := commands.decode_record(entry.payload).command:
             case commands.RegisterClients():
                 for name, _ in command.certificates:
                     valid_clients.add(client_indices.setdefault(name, len(client_indices)))
@@ -169,14 +197,9 @@ def extract_run(entries: Iterable[Entry], run_id: str | None, findings: Findings
                     _check_no_other_run(itertools.chain([entry], entries), run_id)
                 return run._replace(client_names=list(client_indices), successor=command)
             case commands.StartRun():
-                inherited = command.predecessor.membership if command.predecessor else ()
-                logged = [LoggedCommand(entry.index, entry.term, record.time, b"", c) for c in inherited]
-                run = RunLog(command, [], set(valid_clients), logged, None)
-                continue
+                run = RunLog(command, [], set(valid_clients), SpillList(list[Entry]), None)
         if run:
-            is_link = isinstance(command, commands.InitializeRun | commands.CommitWindow)
-            digest = hashlib.sha256(entry.payload).digest() if is_link else b""
-            run.commands.append(LoggedCommand(entry.index, entry.term, record.time, digest, command))
+            run.entries.append_item(entry, len(entry.payload))
     if run is None or not run.start.run_id.hex().startswith(run_id or ""):
         raise GpslError(f"the ledger has no run {run_id}" if run_id else "the ledger has no run")
     return run._replace(client_names=list(client_indices))

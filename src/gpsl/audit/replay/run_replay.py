@@ -9,8 +9,8 @@ from gpsl.audit.checks.admission_check import is_missed_count_plausible
 from gpsl.audit.checks.strata import Strata
 from gpsl.audit.replay.deferral_totals import MAX_TOTAL_FRACTION
 from gpsl.audit.replay.epoch_replay import CLIENT_DTYPE, UINT32, Array, EpochReplay, ReplayError
-from gpsl.audit.replay.history import Commit, History, LoggedCommand, RunLog
-from gpsl.audit.replay.schedule_replay import list_extension_steps
+from gpsl.audit.replay.history import COMMIT_DTYPE, History, LoggedCommand, RunLog
+from gpsl.audit.replay.schedule_replay import ScheduleReplay
 from gpsl.audit.result import Drop, DropKind, Findings, format_names
 from gpsl.ledger import commands
 from gpsl.ledger.early_stopping import EarlyStopping
@@ -22,20 +22,20 @@ MAX_DEFERRAL_FRACTION = 0.05
 def replay_run(log: RunLog, findings: Findings) -> History:
     replay = _RunReplay(log, findings)
     try:
-        for logged in log.commands:
+        for logged in log.iterate_commands():
             replay.apply_command(logged)
         replay.finish_run(log.successor)
     except ReplayError as error:
         step_count = replay.history.step_count
         findings.add_violation(error.promise, f"after step {step_count}, {error}")
         findings.add_missing_evidence(f"the ledger cannot be replayed after step {step_count}")
-    return replay.build_history()
+    return replay.history
 
 
 class _RunReplay:
     def __init__(self, log: RunLog, findings: Findings) -> None:
         self.history = History(log.start.run_id, log.start.settings, log.client_names)
-        self.history.extension_steps = list_extension_steps(logged.command for logged in log.commands)
+        self._chain_hash = log.start.run_id
         self._findings = findings
         self._strata = Strata(self.history)
         self._pending_windows: list[tuple[LoggedCommand, commands.CommitWindow]] = []
@@ -56,11 +56,13 @@ class _RunReplay:
         if isinstance(command, commands.SealWindow | commands.UnsealWindows):
             return
         self._replay_pending_windows()
+        if self.history.schedule:
+            self.history.schedule.apply_command(command)
         match command:
             case commands.InitializeRun():
                 if self.history.initialization:
                     raise ReplayError("P3", "the run is initialized a second time")
-                self.history.initialization = command
+                self.history.initialization, self.history.schedule = command, ScheduleReplay(command)
                 self._append_link(0, command.weights_digest, logged.digest)
             case commands.RecordHoldings():
                 for client, sample_count in command.sample_counts.items():
@@ -82,11 +84,6 @@ class _RunReplay:
             case commands.DeferClients():
                 for client in command.clients:
                     self._defer_client(client, command.withdrawal)
-            case commands.SkipBackward():
-                self.history.skipped_backward_windows.update(command.windows)
-            case commands.RestoreBackward():
-                uncommitted_windows = {w for w in command.windows if w >= len(self.history.commits)}
-                self.history.skipped_backward_windows -= uncommitted_windows
             case commands.AdmitClient():
                 self._admit_client(command)
             case commands.DropMissedSamples():
@@ -160,10 +157,6 @@ class _RunReplay:
         if successor and not (history.is_finished or is_exhausted):
             self._findings.add_violation("P4", "another run starts, but this one neither ended nor stopped")
 
-    def build_history(self) -> History:
-        self.history.row_clients = self._strata.get_row_clients()
-        return self.history
-
     def _get_epoch(self) -> EpochReplay:
         if not self.history.epochs:
             raise ReplayError("P2", "the ledger uses an epoch before one is open")
@@ -182,8 +175,7 @@ class _RunReplay:
         if self._opening is None:
             self._pending_windows.append((logged, window))
             if len(self._pending_windows) == 1 and self._get_epoch().needs_window_bounds:
-                self.history.revisable_windows.add(window.window)
-                self._replay_pending_windows()
+                self._replay_pending_windows(is_revisable=True)
                 self._check_deferrals()
             return
         if window.step_count != 1:
@@ -191,9 +183,9 @@ class _RunReplay:
         tail_count = int(self._get_epoch().remaining.sum())
         tail = self._take_samples(tail_count, 0, window.max_substitute_rounds)
         head = self._begin_epoch(self._opening)
-        self._commit_window(logged, window, *map(np.concatenate, zip(tail, head, strict=True)))
+        self._commit_window(logged, window, False, *map(np.concatenate, zip(tail, head, strict=True)))
 
-    def _replay_pending_windows(self) -> None:
+    def _replay_pending_windows(self, is_revisable: bool = False) -> None:
         windows, self._pending_windows = self._pending_windows, []
         if not windows:
             return
@@ -206,24 +198,41 @@ class _RunReplay:
         stop = 0
         for logged, window in windows:
             start, stop = stop, stop + window.step_count * batch_size
-            self._commit_window(logged, window, clients[start:stop], positions[start:stop])
+            self._commit_window(logged, window, is_revisable, clients[start:stop], positions[start:stop])
 
     def _commit_window(
-        self, logged: LoggedCommand, window: commands.CommitWindow, clients: Array, positions: Array
+        self,
+        logged: LoggedCommand,
+        window: commands.CommitWindow,
+        is_revisable: bool,
+        clients: Array,
+        positions: Array,
     ) -> None:
         if hashlib.sha256(clients.tobytes() + positions.tobytes()).digest() != window.samples_digest:
             self._findings.add_violation(
                 "P4", f"window {window.window} commits other samples than the logged draws name"
             )
-        completed_steps = self.history.step_count + window.step_count
-        self.history.commits.append(Commit(completed_steps, logged.term, logged.time, window))
+        history = self.history
+        history.step_count += window.step_count
+        commit = (
+            history.step_count,
+            window.attempt,
+            logged.term,
+            logged.time,
+            window.requested_at,
+            window.mean_loss,
+            is_revisable,
+        )
+        history.commits.append_items(np.array(commit, COMMIT_DTYPE))
+        assert history.schedule
+        history.schedule.apply_command(window)
         self._append_link(window.attempt, window.weights_digest, logged.digest)
 
     def _append_link(self, attempt: int, weights_digest: bytes, entry_digest: bytes) -> None:
         history = self.history
         body = struct.pack("<QQ32s32s", history.step_count, attempt, weights_digest, entry_digest)
-        previous_hash = bytes(history.chain[-32:]) or history.run_id
-        history.chain += body + hashlib.sha256(previous_hash + body).digest()
+        self._chain_hash = hashlib.sha256(self._chain_hash + body).digest()
+        history.chain.append_items(body + self._chain_hash)
 
     def _take_samples(
         self, sample_count: int, planned_steps: int, max_rounds: int | None

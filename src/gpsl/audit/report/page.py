@@ -57,9 +57,8 @@ def _create_badge(status: Status) -> Element:
 def _create_header(result: AuditResult, history: History) -> Element:
     facts = [f"Run {result.run_id}", result.progress]
     if history.commits:
-        facts.append(
-            f"last commit {datetime.fromtimestamp(history.commits[-1].time, UTC):%Y-%m-%d %H:%M} UTC"
-        )
+        committed_at = datetime.fromtimestamp(history.commits[-1:]["time"][0], UTC)
+        facts.append(f"last commit {committed_at:%Y-%m-%d %H:%M} UTC")
     facts.append(f"task {history.settings.training.task}")
     facts.append("exact training" if history.is_exact else "approximate training")
     if predecessor := history.predecessor:

@@ -20,21 +20,24 @@ def write_event_files(history: History, directory: Path) -> Path:
     run_directory.mkdir(parents=True, exist_ok=True)
     for path in run_directory.glob(f"events.out.tfevents.*{EVENT_FILE_SUFFIX}"):
         path.unlink()
-    times = {commit.completed_steps: commit.time for commit in history.commits}
     with contextlib.closing(FileWriter(str(run_directory), filename_suffix=EVENT_FILE_SUFFIX)) as writer:
-        for tag, value, step in _iterate_scalars(history):
+        for tag, value, step, time in _iterate_scalars(history):
             # `add_scalar` would replace punctuation, and so merge the curves of `A&E` and `A+E`.
             scalar = summary.Summary.Value(tag=tag, simple_value=value)
-            writer.add_summary(summary.Summary(value=[scalar]), step, times.get(step))
+            writer.add_summary(summary.Summary(value=[scalar]), step, time)
     return run_directory
 
 
-def _iterate_scalars(history: History) -> Iterator[tuple[str, float, int]]:
-    for commit in history.commits:
-        yield "training/loss", commit.window.mean_loss, commit.completed_steps
+def _iterate_scalars(history: History) -> Iterator[tuple[str, float, int, float | None]]:
+    """Yield the tag, the value, the step and the time of that step's commit."""
+    for commits in history.commits.iterate_chunks():
+        for loss, step, time in commits[["mean_loss", "completed_steps", "time"]].tolist():
+            yield "training/loss", loss, step, time
+    steps, times = map(history.commits.read_field, ("completed_steps", "time"))
     for evaluation in history.evaluations:
+        time = next(iter(times[steps == evaluation.step].tolist()), None)
         for name, value in evaluation.metrics.items():
-            yield f"validation/{name}", value, evaluation.step
+            yield f"validation/{name}", value, evaluation.step, time
         for entry in evaluation.clients:
             for name, value in entry.metrics.items():
-                yield f"clients_{name}/{history.client_names[entry.client]}", value, evaluation.step
+                yield f"clients_{name}/{history.client_names[entry.client]}", value, evaluation.step, time

@@ -1,12 +1,12 @@
 """The report's sections on training: loss, step rate, failovers, schedule and validation."""
 
-import itertools
 import math
+from typing import NamedTuple
 from xml.etree.ElementTree import Element
 
 import numpy as np
 
-from gpsl.audit.replay.history import Commit, History
+from gpsl.audit.replay.history import History
 from gpsl.audit.report.charts import Axis, Chart
 from gpsl.audit.report.markup import Content, create_details, create_element, create_note, create_table
 from gpsl.deciles import DECILE_COUNT
@@ -18,25 +18,33 @@ _HISTORY_COLUMNS = 12
 _PREFERRED_METRICS = ("accuracy", "auroc_mean")
 
 
-def find_failovers(history: History) -> list[tuple[Commit, Commit]]:
-    """Return the last commit of one term and the first commit of a later one, for each leader change."""
+class Failover(NamedTuple):
+    step: int
+    time: float
+    """That of the last commit before the leader change."""
+    gap_s: float
+
+
+def find_failovers(history: History) -> list[Failover]:
+    terms, times = map(history.commits.read_field, ("term", "time"))
     return [
-        (before, after) for before, after in itertools.pairwise(history.commits) if before.term != after.term
+        Failover(int(history.window_steps[window + 1]), times[window], times[window + 1] - times[window])
+        for window in np.flatnonzero(terms[1:] != terms[:-1])
     ]
 
 
 def create_progress_section(history: History) -> list[Element]:
     if not history.commits:
         return [create_note("No step has committed.")]
-    loss_chart, rate_chart = _create_loss_chart(history), _create_rate_chart(history)
-    failovers, start_time = find_failovers(history), history.commits[0].window.requested_at
-    for before, after in failovers:
-        tooltip = f"Failover after step {before.completed_steps:,}: {after.time - before.time:.2f} s"
-        loss_chart.add_marker(before.completed_steps, tooltip)
-        rate_chart.add_marker(before.time - start_time, tooltip)
+    start_time = history.commits[:1]["requested_at"][0]
+    loss_chart, rate_chart = _create_loss_chart(history), _create_rate_chart(history, start_time)
+    for step, time, gap_s in (failovers := find_failovers(history)):
+        tooltip = f"Failover after step {step:,}: {gap_s:.2f} s"
+        loss_chart.add_marker(step, tooltip)
+        rate_chart.add_marker(time - start_time, tooltip)
     text = "The leader did not change."
     if failovers:
-        longest_gap = max(after.time - before.time for before, after in failovers)
+        longest_gap = max(failover.gap_s for failover in failovers)
         text = (
             f"Dashed lines mark failovers. The longest gap between commits at a failover was "
             f"{longest_gap:.2f} s, by the leaders' clocks."
@@ -159,8 +167,8 @@ def _format_metric(metrics: dict[str, float], name: str) -> str:
 
 
 def _create_loss_chart(history: History) -> Chart:
-    steps = np.array([0] + [commit.completed_steps for commit in history.commits])
-    loss_sums = np.cumsum([0.0] + [c.window.mean_loss * c.window.step_count for c in history.commits])
+    steps = history.window_steps
+    loss_sums = np.append(0, np.cumsum(history.commits.read_field("mean_loss") * np.diff(steps)))
     bounds = np.unique(np.linspace(0, len(steps) - 1, _LOSS_POINTS + 1).astype(int))
     losses = np.diff(loss_sums[bounds]) / np.diff(steps[bounds])
     points = [point for point in zip(steps[bounds[1:]], losses, strict=True) if math.isfinite(point[1])]
@@ -174,11 +182,10 @@ def _create_loss_chart(history: History) -> Chart:
     return chart
 
 
-def _create_rate_chart(history: History) -> Chart:
+def _create_rate_chart(history: History, start_time: float) -> Chart:
     """A new leader's clock may be behind, so times are made non-decreasing."""
-    start_time = history.commits[0].window.requested_at
-    times = np.maximum.accumulate([0.0] + [commit.time - start_time for commit in history.commits])
-    steps = np.array([0] + [commit.completed_steps for commit in history.commits])
+    times = np.maximum.accumulate(np.append(0, history.commits.read_field("time") - start_time))
+    steps = history.window_steps
     interval_count = min(_RATE_INTERVALS, math.ceil(len(history.commits) / _MIN_COMMITS_PER_INTERVAL))
     edges = np.linspace(0, times[-1] or 1, interval_count + 1)
     rates = np.diff(np.interp(edges, times, steps)) / np.diff(edges)
