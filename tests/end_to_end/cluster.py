@@ -26,6 +26,7 @@ from gpsl.simulation.directory import SimulationDirectory
 from gpsl.simulation.population import build_population
 from gpsl.simulation.workload import Workload
 from gpsl.transport.tls import Credentials
+from tests.end_to_end.stored_windows import read_stored_windows
 from tests.training.tasks import TASK_NAME
 
 CLIENT_COUNT = 6
@@ -101,6 +102,8 @@ def read_run(entries, records_directory, run_id, weights):
             (r.attempt, r.window, r.revision, r.is_substitution, r.offsets, r.indices) for r in records
         }
         assert len(retries) == len({retry[:4] for retry in retries})
+    if any(commit.row_checksum is not None for commit in commits):
+        windows |= read_stored_windows(entries, records_directory, run_id)
     assert list(map(len, windows.values())) == [commit.step_count * batch_size for commit in commits]
     result.samples = samples = np.concatenate([NO_ROWS, *windows.values()]).reshape(-1, batch_size)
     assert NO_SAMPLE not in samples

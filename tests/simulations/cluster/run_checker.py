@@ -6,10 +6,12 @@ from collections import Counter
 from copy import deepcopy
 from itertools import pairwise
 
+import numpy as np
 from msgspec.structs import replace
 
 from gpsl.ledger import commands
 from gpsl.sampling import iterate_batches
+from gpsl.sampling.ranks import compute_row_checksum
 from tests.simulations.cluster import model
 from tests.simulations.cluster.guard_checker import GUARDED_REASONS, GuardChecker
 from tests.simulations.cluster.reference import ReferenceEpoch, ReferenceModel, Sample
@@ -364,12 +366,56 @@ class RunChecker:
         interval = self._training.checkpoint_interval_steps
         if (step + command.step_count) // interval > step // interval:
             self._checkpoint_step = step + command.step_count
-        withdrawn_clients = {c for c, w in self._withdrawals if w.contains_window(command.attempt, step)}
-        samples = self._replies.get_window_samples(
-            command.attempt, command.window, self.reference.trains_client, withdrawn_clients
-        )
         self._coverage["schedule changes"] += command.schedule is not None
         self._coverage["windows without a backward phase"] += not self.reference.trains_client
+        remaining_count = self.epoch.count_remaining_samples()
+        if is_boundary := bool(self.opening):
+            self._coverage["boundary steps"] += 1
+            expected = self.epoch.take_samples(remaining_count)
+            expected += self.opening.take_samples(batch_size - remaining_count)
+            self.opening.chunks |= self.epoch.chunks
+        else:
+            expected = self.epoch.take_samples(
+                self.reference.get_window_steps(remaining_count) * batch_size,
+                sum(self._list_planned_row_counts()),
+            )
+        if is_stored := command.row_checksum is not None:
+            samples = self._check_stored_rows(command, expected)
+        else:
+            withdrawn_clients = {c for c, w in self._withdrawals if w.contains_window(command.attempt, step)}
+            samples = self._replies.get_window_samples(
+                command.attempt, command.window, self.reference.trains_client, withdrawn_clients
+            )
+        self._check_distinct_samples(command, samples)
+        if is_boundary:
+            self._begin_epoch()
+        require(samples == expected, f"P6: window {command.window} used {samples}, expected {expected}")
+        has_sum = command.window in self._replies.summed_windows or not self.reference.trains_client
+        require(has_sum, f"P1: window {command.window} commits without the gradients of all its clients")
+        awaited_verdict = self.reference.awaits_verdict
+        self.reference.train_window(samples, None if is_stored else self.epoch.chunks)
+        if awaited_verdict and (verdict := self.reference.verdict):
+            require(verdict == "passed", f"window {command.window} commits in a {verdict} trial")
+            self._coverage["trials: passed"] += 1
+        if is_boundary:
+            self._extend_horizon(self._extended_total_steps)
+        self._check_deferral_limits()
+        self._add_link(command, entry)
+
+    def _check_stored_rows(self, command, expected):
+        """No message names the window's rows. The committed state shows whether they were `expected`."""
+        require(not self.reference.trains_client, f"P1: window {command.window} trains on stored rows")
+        missing = [sample for sample in expected if sample not in self._replies.uploaded_samples]
+        require(not missing, f"window {command.window} uses {missing}, which are withdrawn or not uploaded")
+        _, clients, indices = np.array(expected).T
+        require(
+            command.row_checksum == compute_row_checksum(np.arange(len(expected)), clients, indices),
+            f"P6: window {command.window} used other stored rows than {expected}",
+        )
+        return expected
+
+    def _check_distinct_samples(self, command, samples):
+        batch_size, step = self._training.batch_size, self.reference.step_count
         require(
             len(samples) == command.step_count * batch_size,
             f"P1: clients sent {len(samples)} samples for the {command.step_count} steps after step {step}",
@@ -380,31 +426,6 @@ class RunChecker:
         for start in range(0, len(samples), batch_size):
             distinct_count = len({sample[1:] for sample in samples[start : start + batch_size]})
             require(distinct_count == batch_size, f"P1: a step of window {command.window} repeats a sample")
-
-        remaining_count = self.epoch.count_remaining_samples()
-        if is_boundary := bool(self.opening):
-            self._coverage["boundary steps"] += 1
-            expected = self.epoch.take_samples(remaining_count)
-            expected += self.opening.take_samples(batch_size - remaining_count)
-            self.opening.chunks |= self.epoch.chunks
-            self._begin_epoch()
-        else:
-            expected = self.epoch.take_samples(
-                self.reference.get_window_steps(remaining_count) * batch_size,
-                sum(self._list_planned_row_counts()),
-            )
-        require(samples == expected, f"P6: window {command.window} used {samples}, expected {expected}")
-        has_sum = command.window in self._replies.summed_windows or not self.reference.trains_client
-        require(has_sum, f"P1: window {command.window} commits without the gradients of all its clients")
-        awaited_verdict = self.reference.awaits_verdict
-        self.reference.train_window(samples, self.epoch.chunks)
-        if awaited_verdict and (verdict := self.reference.verdict):
-            require(verdict == "passed", f"window {command.window} commits in a {verdict} trial")
-            self._coverage["trials: passed"] += 1
-        if is_boundary:
-            self._extend_horizon(self._extended_total_steps)
-        self._check_deferral_limits()
-        self._add_link(command, entry)
 
     def _add_link(self, command, entry):
         state = self.reference.states[-1]
@@ -434,6 +455,10 @@ class RunChecker:
                 self.epoch.end_deferral(client)
             self.departures[client] = departure
             self.ever_departed_clients.add(client)
+            if departure.reason in ("announced", "operator", "revoked"):
+                self._replies.uploaded_samples -= {
+                    s for s in self._replies.uploaded_samples if s.client == client
+                }
             if departure.reason in ("operator", "revoked"):
                 self.barred_clients.add(client)
             if departure.sample_count is not None:
