@@ -32,7 +32,7 @@ class ClientRows:
         """The clients whose last revision has not been sent."""
         self._postponed_clients: set[int] = set()
         self.checksums: dict[int, PassChecksums] = {}
-        """The checksums of each client's rows in the span."""
+        """The checksums of each client's rows in the span, in the order of their first arrival."""
 
     def get_request(self, client: int, needs_rows: bool) -> Assignment:
         request = self._requests[client]

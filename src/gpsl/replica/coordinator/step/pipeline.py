@@ -241,7 +241,12 @@ class Pipeline:
 
     def handle_window_trained(self, reply: trainer.WindowTrained) -> None:
         window = self.windows[reply.window]
-        window.finish_training(self._environment.get_time(), reply.input_checksum, reply.gradient_checksum)
+        window.finish_training(
+            self._environment.get_time(),
+            reply.input_checksum,
+            reply.gradient_checksum,
+            is_pipelined=len(self._run.planned_windows) > 1,
+        )
         if window.spec.trains_client:
             self.requests.request_gradients(window)
 

@@ -77,15 +77,16 @@ class Window:
     def apply_event(self, event: WindowEvent) -> None:
         self._state = get_next_state(self._state, event)
 
-    def finish_training(self, now: float, input_checksum: bytes, gradient_checksum: bytes) -> None:
+    def finish_training(
+        self, now: float, input_checksum: bytes, gradient_checksum: bytes, is_pipelined: bool
+    ) -> None:
         self.phase_started_at = now
         if not self.spec.trains_client:
             self.apply_event(WindowEvent.BACKWARD_SKIPPED)
             return
         self.apply_event(WindowEvent.GRADIENTS_REQUESTED)
         self._missing_gradients = set(self.rows.assignments)
-        # The largest client is likely to hold the next key too, whose request then need not wait.
-        self.key_holder = max(self.rows.assignments, key=self.rows.count_rows)
+        self.key_holder = self._select_key_holder(is_pipelined)
         self.seal = SealWindow(
             self.spec.window, self.spec.attempt, self.step_count, input_checksum, gradient_checksum
         )
@@ -122,6 +123,17 @@ class Window:
         assert self._state is WindowState.COLLECTING_ROWS, "the rows of a trained window do not change"
         self.rows.revise_requests(selection, absent_clients)
         return absent_clients | self.rows.revised_clients
+
+    def _select_key_holder(self, is_pipelined: bool) -> int:
+        """Return the participant whose rows arrived first, since the commit waits for its round trip.
+
+        With other windows in flight, return the largest one. It is likely to hold the next key too, and only
+        the requests to one holder can overlap.
+        """
+        rows = self.rows
+        if is_pipelined:
+            return max(rows.assignments, key=rows.count_rows)
+        return next(client for client in rows.checksums if client in rows.assignments)
 
     def _remove_missing_gradient(self, client: int) -> None:
         self._missing_gradients.remove(client)
