@@ -13,7 +13,7 @@ from gpsl.client.passes import pass_cache
 from gpsl.client.passes.pass_cache import PassCache, RetainedGraph
 from gpsl.host_memory import can_grow_cache
 from gpsl.model.batch_norm import freeze_batch_norm
-from gpsl.model.tensors import WeightsCodec
+from gpsl.model.tensors import WeightsCodec, encode_tensor
 from tests.client import test_client_engine as models
 from tests.training.tasks import CUT, FEATURES
 
@@ -159,3 +159,30 @@ def test_cache_takes_a_quarter_of_the_lowest_limit(tmp_path, available_gib, grou
         (tmp_path / name).parent.mkdir(parents=True, exist_ok=True)
         (tmp_path / name).write_text(f"{content}\n")
     assert sum(can_grow_cache(size * GIB, tmp_path) for size in range(1, 17)) == expected_gib
+
+
+MODEL_CHANGES = {
+    "none": lambda model: None,
+    "forward_hook": lambda model: model[0].register_forward_hook(lambda *_: None),
+    "gradient_hook": lambda model: model[0].weight.register_hook(lambda x: x + torch.randn_like(x)),
+    "assigned_forward": lambda model: setattr(model[1], "forward", lambda x: x * torch.rand_like(x)),
+    "dropout": lambda model: model.append(nn.Dropout(0.5)),
+}
+
+
+@pytest.mark.parametrize("change", MODEL_CHANGES)
+def test_short_pass_keeps_its_graph_only_if_all_layers_are_pure(start_engine, monkeypatch, change):
+    monkeypatch.setattr(client_engine, "MIN_RETAINED_PASS_S", float("inf"))
+    model = nn.Sequential(nn.Linear(FEATURES, CUT), nn.Tanh(), nn.Linear(CUT, CUT))
+    engine, layout = start_engine(lambda: model)
+    MODEL_CHANGES[change](model)
+    value_count = len(WeightsCodec(model).encode_weights()) // 4
+    chunks = [
+        (encode_tensor(torch.randn(value_count)), torch.randn(4, FEATURES), (window, 0, 0))
+        for window in range(WINDOW_COUNT)
+    ]
+    rows = [memoryview(bytes(engine.run_forward(*chunk, 1))) for chunk in chunks]
+    assert bool(engine.cache._graphs.total_bytes) == (change == "none")
+    for chunk, gradients in zip(chunks, rows, strict=True):
+        actual = engine.run_backward(*chunk, gradients, layout, 1)
+        assert torch.equal(actual, engine.run_backward(*chunk, gradients, layout))

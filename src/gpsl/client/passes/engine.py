@@ -33,6 +33,7 @@ from gpsl.client.checks.server_values import ServerValueGuard
 from gpsl.client.checks.split_check import check_split_model
 from gpsl.client.passes.graph_retention import is_graph_reusable, measure_graph_bytes
 from gpsl.client.passes.pass_cache import ChunkKey, PassCache, RetainedGraph, count_input_bytes
+from gpsl.client.passes.pure_layers import has_only_pure_layers
 from gpsl.client.passes.row_selection import has_row_count, select_rows
 from gpsl.errors import PASS_MISMATCH, DataError, TaskError
 from gpsl.ledger.layout import Layout, RowType
@@ -56,6 +57,8 @@ from gpsl.working_directory import RestoringDirectory
 
 MIN_RETAINED_PASS_S = 0.005
 """A forward pass of less CPU time is not worth the memory of its graph."""
+MAX_PURE_GRAPH_BYTES = 2**16
+"""A shorter pass keeps a graph of up to this size, if its repetition could detect nothing."""
 RANDOM_STATE_COUNT = 48
 """A random layer may mix samples only in some passes, and half the permutations of two rows move neither."""
 RARE_BRANCH_STATE_COUNT = 12
@@ -285,20 +288,23 @@ class ClientEngine:
     ) -> memoryview:
         """Return the activations. With `attempt`, that attempt's backward pass must reproduce them."""
         self.server_values.check_violation()
-        started_at = time.thread_time()
+        started_at, is_pure = time.thread_time(), self._is_pure_pass(inputs)
         # PyTorch chooses some kernels by `requires_grad`, so both passes run in the same mode.
         with torch.set_grad_enabled(attempt is not None):
-            outputs = self._run_model(weights, inputs, key)
+            outputs = self._run_model(weights, inputs, None if is_pure else key)
             activations = self._encode_activations(outputs)
         self.output_shape = tuple(outputs.shape[1:])
-        self._check_weights(weights)
+        if not is_pure:
+            self._check_weights(weights)
         if attempt is not None:
             slice_bytes = _count_slice_rows(outputs) * len(activations) // len(outputs)
             self._checksums.verify_activations(attempt, key, split_bytes(activations, slice_bytes))
-            if time.thread_time() - started_at >= MIN_RETAINED_PASS_S and (
-                graph_bytes := round(self._graph_bytes_per_input_byte * count_input_bytes(inputs))
+            graph_bytes = round(self._graph_bytes_per_input_byte * count_input_bytes(inputs))
+            if graph_bytes and (
+                (is_pure and graph_bytes <= MAX_PURE_GRAPH_BYTES)
+                or time.thread_time() - started_at >= MIN_RETAINED_PASS_S
             ):
-                graph = RetainedGraph(inputs, outputs, save_generators())
+                graph = RetainedGraph(inputs, outputs, (lambda: None) if is_pure else save_generators())
                 self.cache.put_graph(attempt, key, graph, graph_bytes)
         return activations
 
@@ -365,14 +371,19 @@ class ClientEngine:
         self._check_weights(self._initial_weights)
         return outputs
 
-    def _run_model(self, weights: memoryview, inputs: Any, key: ChunkKey) -> torch.Tensor:
+    def _is_pure_pass(self, inputs: Any) -> bool:
+        return type(inputs) is torch.Tensor and has_only_pure_layers(self._model)
+
+    def _run_model(self, weights: memoryview, inputs: Any, key: ChunkKey | None) -> torch.Tensor:
+        """Without `key`, the random generators are not seeded."""
         self._codec.load_weights(weights)
         return self._run_loaded_model(inputs, key)
 
-    def _run_loaded_model(self, inputs: Any, key: ChunkKey) -> torch.Tensor:
+    def _run_loaded_model(self, inputs: Any, key: ChunkKey | None) -> torch.Tensor:
         if self._duplicates_single_row and has_row_count(inputs, 1):
             return self._run_loaded_model(select_rows(inputs, 1, [0, 0]), key)[:1]
-        self._seed_pass(key)
+        if key:
+            self._seed_pass(key)
         outputs: torch.Tensor = run_client_model(
             self._model, self._copy_to_device(inputs), self.training, self.device
         )
