@@ -45,6 +45,7 @@ class TaskScopeProxy:
             result = call_task_code(self._directory, lambda: attribute(*arguments, **options))
             return self._iterate_steps(result) if isinstance(result, GeneratorType) else result
 
+        setattr(self, name, call_method)  # Later lookups skip `__getattr__`.
         return call_method
 
     def _iterate_steps(self, steps: Generator[None, None, T]) -> Generator[None, None, T]:

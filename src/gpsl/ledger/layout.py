@@ -3,7 +3,7 @@
 import math
 from collections import Counter
 from collections.abc import Iterable
-from typing import Annotated, Literal
+from typing import Annotated, Literal, get_args
 
 import msgspec
 import numpy as np
@@ -13,6 +13,13 @@ ElementType = Literal[
     "qint8", "qint4",
 ]  # fmt: skip
 QUANTIZED_BITS: dict[ElementType, int] = {"qint8": 8, "qint4": 4}
+_ELEMENT_BYTES: dict[ElementType, int] = {
+    dtype: np.dtype(dtype.replace("bfloat", "float")).itemsize
+    for dtype in get_args(ElementType)
+    if dtype not in QUANTIZED_BITS
+}
+_MAX_SCANNED_BYTES = 2**12
+"""Up to this size, a byte search is faster than the calls into NumPy."""
 _BFLOAT16_INFINITY, _BFLOAT16_NEGATIVE_INFINITY = 0x7F80, 0xFF80
 _FLOAT32_INFINITY = 0x7F80_0000
 
@@ -44,7 +51,7 @@ class RowType(msgspec.Struct, frozen=True, array_like=True):
     def row_bytes(self) -> int:
         if bits := QUANTIZED_BITS.get(self.dtype):
             return 5 * self.channel_count + (math.prod(self.shape) * bits + 7) // 8
-        return math.prod(self.shape) * (2 if self.dtype == "bfloat16" else np.dtype(self.dtype).itemsize)
+        return math.prod(self.shape) * _ELEMENT_BYTES[self.dtype]
 
 
 class Layout(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
@@ -89,6 +96,10 @@ class Layout(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
 def is_finite(data: bytes | memoryview, row_type: RowType) -> bool:
     """Return whether the rows in `data` have no NaN or infinity. A quantized row shows one in its scales."""
     dtype = row_type.dtype
+    if dtype == "float32" and len(data) <= _MAX_SCANNED_BYTES:
+        high_bytes = bytes(data)[3::4]  # The sign, and 7 of the 8 exponent bits.
+        if 0x7F not in high_bytes and 0xFF not in high_bytes:
+            return True
     if row_type.is_quantized:
         rows = np.frombuffer(data, np.uint8).reshape(-1, row_type.row_bytes)
         scales = rows[:, : 4 * row_type.channel_count].copy().view("<u4")

@@ -57,7 +57,8 @@ def _pair_values(
 
 def _normalize_gradient_strides(outputs: Any) -> None:
     """The backward pass of `batch_norm` on a CPU is wrong for some strides of a batch with one row."""
-    tensors = (leaf for leaf in tree_leaves(outputs) if isinstance(leaf, torch.Tensor))
+    leaves = [outputs] if isinstance(outputs, torch.Tensor) else tree_leaves(outputs)
+    tensors = (leaf for leaf in leaves if isinstance(leaf, torch.Tensor))
     visited: set[Any] = {tensor.grad_fn for tensor in tensors if tensor.grad_fn}
     nodes = list(visited)
     for node in nodes:

@@ -31,8 +31,39 @@ def get_row_type(rows: torch.Tensor) -> RowType:
     return RowType(_ELEMENT_TYPES[rows.dtype], tuple(rows.shape[1:]))
 
 
+class _TensorBytes:
+    """Exposes a contiguous CPU tensor's memory to NumPy, and keeps that memory alive."""
+
+    __slots__ = ("__array_interface__", "_storage")
+
+    def __init__(self, tensor: torch.Tensor) -> None:
+        self._storage = tensor.detach()  # Unlike `tensor`, it ignores a later assignment to `data`.
+        address = tensor.data_ptr(), False
+        self.__array_interface__ = {
+            "data": address,
+            "shape": (tensor.nbytes,),
+            "typestr": "|u1",
+            "version": 3,
+        }
+
+
+def _is_row_major(tensor: torch.Tensor) -> bool:
+    """Return whether the memory of `tensor` is on the CPU, and holds its values in row-major order."""
+    return (
+        type(tensor) is torch.Tensor
+        and tensor.is_cpu
+        and tensor.layout is torch.strided
+        and tensor.dtype in _ELEMENT_TYPES
+        and tensor.is_contiguous()
+        and not tensor.is_neg()
+        and tensor.data_ptr() != 0
+    )
+
+
 def encode_tensor(tensor: torch.Tensor) -> memoryview:
     """Return the bytes of `tensor` in row-major order. They may share its memory."""
+    if _is_row_major(tensor):
+        return np.asarray(_TensorBytes(tensor)).data
     if tensor.dtype == torch.bfloat16:
         tensor = tensor.detach().view(torch.int16)
     elif tensor.dtype.itemsize == 1 and tensor.dtype.is_floating_point:

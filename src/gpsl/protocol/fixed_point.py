@@ -51,6 +51,7 @@ class _Range(NamedTuple):
 
 _RANGES = {8: _Range(36, 52, -55), 4: _Range(19, 26, -28)}
 """By word size in bytes."""
+_WORD_DTYPES = {word_bytes: np.dtype(f"<u{word_bytes}") for word_bytes in _RANGES}
 
 
 class GradientFormat(msgspec.Struct, frozen=True, array_like=True, cache_hash=True):
@@ -71,7 +72,7 @@ class GradientFormat(msgspec.Struct, frozen=True, array_like=True, cache_hash=Tr
 
     @property
     def word_dtype(self) -> np.dtype[np.unsignedinteger]:
-        return np.dtype(f"<u{self.word_bytes}")
+        return _WORD_DTYPES[self.word_bytes]
 
     @property
     def encoded_bytes(self) -> int:
@@ -142,7 +143,8 @@ def _encode_magnitudes(magnitudes: Array, seed: int) -> Array:
     scaled = (magnitudes * (1 + _DITHER_FRACTION * random.random(len(magnitudes))))[:, None] / _BOUND_UNITS
     # A word that the dither spans is uniform, but float64 lacks its low bits.
     scaled = np.where(scaled * _DITHER_FRACTION < modulus, scaled, modulus * random.random(scaled.shape))
-    noise = random.normal(0, _NOISE_DEVIATION, scaled.shape).clip(1 - _MAX_NOISE, _MAX_NOISE - 1)
+    noise = random.normal(0, _NOISE_DEVIATION, scaled.shape)
+    noise = np.minimum(np.maximum(noise, 1.0 - _MAX_NOISE), _MAX_NOISE - 1.0)
     words: Array = np.rint(scaled + noise).astype(np.int64).view(np.uint64) % modulus
     return words
 
@@ -157,7 +159,7 @@ def _decode_bounds(words: Array) -> Array:
 
 
 def has_zero_sum(words: Array) -> bool:
-    return not words.sum(dtype=words.dtype)
+    return not np.add.reduce(words, None, words.dtype)
 
 
 def add_partial_sums(sums: npt.NDArray[np.uint8], gradient_format: GradientFormat) -> memoryview:

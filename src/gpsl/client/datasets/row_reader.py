@@ -94,7 +94,10 @@ class RowReader:
             if type(dataset) is TensorDataset and all(map(_is_plain_tensor, dataset.tensors)):
                 return [tensor[torch.from_numpy(rows.astype("int64"))] for tensor in dataset.tensors]
             return default_collate([dataset[row] for row in rows.tolist()])
-        return tree_map_only(torch.Tensor, torch.clone, dataset.load_batch(rows))  # It may reuse buffers.
+        batch = dataset.load_batch(rows)  # It may reuse buffers.
+        if type(batch) is tuple and len(batch) == 2 and type(batch[0]) is type(batch[1]) is torch.Tensor:
+            return batch[0].clone(), batch[1].clone()  # `tree_map_only` costs more than these copies.
+        return tree_map_only(torch.Tensor, torch.clone, batch)
 
 
 def _is_plain_tensor(tensor: torch.Tensor) -> bool:

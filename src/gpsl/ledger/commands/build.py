@@ -34,6 +34,8 @@ class Build(msgspec.Struct, frozen=True):
 
     def has_same_arithmetic(self, other: "Build") -> bool:
         """Replicas of different releases refuse each other, and a Task uses no package that only one has."""
+        if self == other:
+            return True
         shared_names = self.libraries.keys() & other.libraries.keys()
         task_digest = other.task_digest and (self.task_digest or other.task_digest)
         if self.has_same_code(other):

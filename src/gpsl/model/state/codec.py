@@ -20,6 +20,7 @@ from gpsl.model.tensors import decode_tensor, encode_tensor
 STATE_FORMAT_VERSION = 5
 _FIXMAP, _FIXARRAY = 0x80, 0x90
 """MessagePack's headers for up to 15 items."""
+_SCALAR_TYPES = frozenset([type(None), bool, int, float, str, bytes])
 _SEQUENCE_TYPES = {"list": list, "tuple": tuple, "set": set}
 
 
@@ -64,8 +65,10 @@ def decode_state(state: bytes | memoryview) -> dict[str, Any]:
 
 
 def _flatten_tree(value: Any) -> Any:
-    if value is None or type(value) in (bool, int, float, str, bytes):
+    if (value_type := type(value)) in _SCALAR_TYPES:
         return value
+    if value_type is dict:
+        return ["dict", _flatten_items(value)]
     if isinstance(value, torch.Tensor):
         return _flatten_tensor(value)
     if isinstance(value, np.number):
@@ -79,17 +82,18 @@ def _flatten_tree(value: Any) -> Any:
     if isinstance(value, np.ndarray):
         return ["array", _flatten_tree(torch.from_numpy(value.copy(order="K")))]
     if isinstance(value, dict):
-        # A scheduler's constructor recreates its functions.
-        items = [
-            [_flatten_tree(key), _flatten_tree(item)] for key, item in value.items() if not callable(item)
-        ]
-        return ["counter" if isinstance(value, Counter) else "dict", items]
+        return ["counter" if isinstance(value, Counter) else "dict", _flatten_items(value)]
     for kind, sequence_type in _SEQUENCE_TYPES.items():
         if isinstance(value, sequence_type):
             return [kind, [_flatten_tree(item) for item in value]]
     raise TaskError(
         f"a state_dict holds a {type(value).__name__}; only tensors and plain values can be saved"
     )
+
+
+def _flatten_items(mapping: dict[Any, Any]) -> list[list[Any]]:
+    """Functions are omitted, because a scheduler's constructor recreates them."""
+    return [[_flatten_tree(key), _flatten_tree(item)] for key, item in mapping.items() if not callable(item)]
 
 
 def _flatten_tensor(tensor: torch.Tensor) -> Any:
