@@ -29,3 +29,14 @@ def build_stall_avoiding_draw(batch_size, stall_fractions, stall_steps):
         return generator.permutation(np.repeat(np.arange(len(quotas), dtype="<u2"), quotas))
 
     return draw
+
+
+def build_reordering_draw(batch_size, compute_order):
+    """Draw uniform batches, and commit them in the order that `compute_order` returns for them."""
+
+    def draw(undrawn_counts, seed, epoch, block):
+        slots = np.repeat(np.arange(len(undrawn_counts), dtype="<u2"), undrawn_counts)
+        batches = np.random.default_rng([seed, epoch]).permutation(slots).reshape(-1, batch_size)
+        return batches[compute_order(batches)].ravel()
+
+    return draw

@@ -10,6 +10,7 @@ from pathlib import Path
 
 import numpy as np
 
+from gpsl.audit.checks.sampling_check import SamplingTests
 from gpsl.ledger.layout import RowType
 from tests.audit.recorded_run import RecordedRun
 
@@ -84,8 +85,8 @@ def build_honest_run(seed):
 
 
 def get_family_wise_log10_p(result):
-    log10_p = min(min(entry.mean_log10_p, entry.variance_log10_p) for entry in result.statistics)
-    return log10_p + math.log10(2 * len(result.statistics))
+    log10_p = min(entry.log10_p for entry in result.statistics + result.absences)
+    return log10_p + math.log10(SamplingTests(result.statistics, result.absences).test_count)
 
 
 def main(run_count, first_seed=0):

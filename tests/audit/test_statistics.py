@@ -4,10 +4,12 @@ import numpy as np
 import pytest
 from scipy.stats import hypergeom
 
+from gpsl.audit.checks import absence_statistics
 from gpsl.audit.checks.span_statistics import compute_span_sums
+from gpsl.audit.spill import SpillArray
 from gpsl.ledger.layout import RowType
 from gpsl.sampling import iterate_batches
-from tests.audit.biased_draws import build_rounded_draw, build_stall_avoiding_draw
+from tests.audit.biased_draws import build_reordering_draw, build_rounded_draw, build_stall_avoiding_draw
 from tests.audit.calibration import build_honest_run, get_family_wise_log10_p, get_label_vectors
 from tests.audit.recorded_run import RecordedRun, get_verdict
 
@@ -123,3 +125,48 @@ def test_client_with_many_unreadable_samples_passes_in_an_unfinished_run(tmp_pat
     run = RecordedRun([20_000, 20_000], 64, window_steps=16, max_steps=160)
     run.drop_samples(0, list(range(0, 7000, 2)))
     assert run.commit_windows().audit(tmp_path).passed
+
+
+def audit_reordered_run(directory, counts, compute_order):
+    """Assert that P5 alone fails, and in none of the disjoint spans."""
+    run = RecordedRun(counts, 32, window_steps=256, draw=build_reordering_draw(32, compute_order))
+    result = run.commit_windows().audit(directory)
+    assert not get_rejections(result, "mean_log10_p") and not get_rejections(result, "variance_log10_p")
+    return result
+
+
+def test_batches_reordered_within_aligned_spans_fail_in_sliding_spans(tmp_path):
+    def delay_client(batches):
+        """Client 0's batches come last and first in alternating spans of 16 steps."""
+        spans = np.arange(len(batches)) // 16
+        return np.lexsort([(batches == 0).any(axis=1) ^ spans % 2, spans])
+
+    result = audit_reordered_run(tmp_path, [3000, 125_000], delay_client)
+    assert get_rejections(result, "sliding_log10_p")
+    assert "in sliding spans" in get_verdict(result, "P5").details[0]
+
+
+def test_batches_that_overtake_one_stall_fail_in_the_runs_of_absence(tmp_path):
+    def delay_client(batches):
+        steps = np.arange(len(batches))
+        is_delayed = (batches == 0).any(axis=1) & (steps >= 1000) & (steps < 1200)
+        return np.argsort(np.where(is_delayed, 1200, steps), kind="stable")
+
+    result = audit_reordered_run(tmp_path, [4000, 124_000], delay_client)
+    assert [entry.name for entry in result.absences if entry.log10_p < result.rejection_log10_p] == [
+        "clinic-0"
+    ]
+    assert "'clinic-0' is absent from too many consecutive steps" in get_verdict(result, "P5").details[-1]
+
+
+@pytest.mark.parametrize("chunk_slots", [4, 100, 10**6])
+def test_bound_on_one_run_of_absence_is_near_its_probability(monkeypatch, chunk_slots):
+    monkeypatch.setattr(absence_statistics, "_CHUNK_SLOTS", chunk_slots)
+    slots, runs = SpillArray("<u2"), absence_statistics.AbsenceRuns(2, 4)
+    slots.append_items(np.array([0, 0, 1, 1] + [1] * 400 + [1, 1, 0, 1]))
+    runs.add_stratum(slots, 0, len(slots), np.array([2002, 8002]))
+    surprisal = -2000 * np.log1p(-400 / 10_000)
+    assert 0.85 < surprisal / -hypergeom(10_000, 2000, 400).logpmf(0) < 1
+    log_evidence = 0.9 * (surprisal - 2) - 2 * np.log1p(9 * np.exp(-2))
+    assert runs.compute_log10_p().tolist() == pytest.approx([np.log10(18) - log_evidence / np.log(10), 0])
+    assert runs.longest_steps.tolist() == [100, 0]

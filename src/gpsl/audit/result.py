@@ -84,6 +84,21 @@ class CountStatistics(msgspec.Struct, frozen=True):
     mean_log10_p: float
     """An upper bound on the p-value, before the correction for the number of tests."""
     variance_log10_p: float
+    sliding_log10_p: float = 0.0
+    """For the mean and the variance in the spans that are shifted by one, two and three quarters."""
+
+    @property
+    def log10_p(self) -> float:
+        return min(self.mean_log10_p, self.variance_log10_p, self.sliding_log10_p)
+
+
+class AbsenceStatistics(msgspec.Struct, frozen=True):
+    """One client's runs of consecutive steps without a sample of its own."""
+
+    name: str
+    longest_steps: int
+    log10_p: float
+    """An upper bound on the p-value of all runs' lengths, before the correction for the number of tests."""
 
 
 class AuditResult(msgspec.Struct, frozen=True):
@@ -100,7 +115,7 @@ class AuditResult(msgspec.Struct, frozen=True):
     deciles: list[DecileSummary]
     statistics: list[CountStatistics]
     rejection_log10_p: float
-    """A test in `statistics` rejects below this value."""
+    """A test in `statistics` or `absences` rejects below this value."""
     is_stopped: bool = False
     """Whether an operator ended the run. It then also counts as finished."""
     epoch_losses: list[EpochLoss] = []
@@ -113,6 +128,7 @@ class AuditResult(msgspec.Struct, frozen=True):
     """Set if this run's trial failed. It then also counts as finished."""
     predecessor: AbandonedRun | None = None
     """The abandoned run that this one replaces."""
+    absences: list[AbsenceStatistics] = []
     format_version: int = RESULT_FORMAT_VERSION
 
     @property

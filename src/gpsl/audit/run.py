@@ -85,7 +85,7 @@ def audit_entries(
             f"{len(partial_windows):,} windows, first window {partial_windows[0]}, are partial steps: "
             "gpsl 0.3.0 committed them without their client-side update",
         )
-    statistics, threshold = check_sampling(
+    tests = check_sampling(
         history, samples.used_clients, samples.labels, findings, list(samples.restart_rows.values())
     )
 
@@ -103,7 +103,7 @@ def audit_entries(
         f"{sum(evidence.record_counts):,} uses of weights",
         "P4": f"{dropped_samples:,} samples dropped; "
         f"epochs without a loss: {sum(loss.is_complete for loss in losses):,} of {len(losses):,}",
-        "P5": f"{2 * len(statistics):,} tests at a family-wise level of {FALSE_REJECTION_PROBABILITY:g}",
+        "P5": f"{tests.test_count:,} tests at a family-wise level of {FALSE_REJECTION_PROBABILITY:g}",
     }
     biased_step_count, step_counts = history.deferrals.count_steps(history.step_count)
     deferred_steps = {names[client]: count for client, count in step_counts.most_common()}
@@ -128,8 +128,9 @@ def audit_entries(
         epochs=epochs,
         drops=history.drops,
         deciles=_summarize_deciles(history),
-        statistics=statistics,
-        rejection_log10_p=threshold,
+        statistics=tests.statistics,
+        absences=tests.absences,
+        rejection_log10_p=tests.rejection_log10_p,
         epoch_losses=losses,
         builds=history.builds,
         skipped_backward_windows=sorted(history.skipped_backward_windows),

@@ -8,27 +8,46 @@ used rows, so the class strata also end at the slots of unreadable samples, and 
 perhaps with corrected labels.
 """
 
+import functools
 import math
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from typing import NamedTuple
 
 import numpy as np
 
+from gpsl.audit.checks.absence_statistics import AbsenceRuns
 from gpsl.audit.checks.labels import RowLabels
 from gpsl.audit.checks.span_statistics import CountRows, compute_span_sums, count_between_bounds
 from gpsl.audit.parallel import map_jobs
 from gpsl.audit.replay.epoch_replay import Array
 from gpsl.audit.replay.history import History
-from gpsl.audit.result import CountStatistics, Family, Findings
+from gpsl.audit.result import AbsenceStatistics, CountStatistics, Family, Findings
 from gpsl.audit.spill import SpillArray
 from gpsl.deciles import DECILE_COUNT
 
 SPAN_STEPS = (1, 16, 256)
+SLIDING_PHASE_COUNT = 4
 FALSE_REJECTION_PROBABILITY = 1e-6
 MIN_EXPECTED_COUNT = 1 / 16
 """A category that is rarer in a span is tested in the longer spans only, which keeps the cost linear."""
 UNREADABLE_SLOTS_PER_STRATUM = 8
 """Fewer missing samples than this cannot make a test reject."""
+
+
+class SamplingTests(NamedTuple):
+    statistics: list[CountStatistics]
+    absences: list[AbsenceStatistics]
+
+    @property
+    def test_count(self) -> int:
+        return sum(2 + (entry.span_steps > 1) for entry in self.statistics) + len(self.absences)
+
+    @property
+    def rejection_log10_p(self) -> float:
+        return math.log10(FALSE_REJECTION_PROBABILITY / max(1, self.test_count))
+
+
+_Job = Callable[[], Sequence[CountStatistics | AbsenceStatistics]]
 
 
 class _Categories(NamedTuple):
@@ -58,7 +77,7 @@ class _Categories(NamedTuple):
                 rows, categories = np.nonzero(np.unpackbits(values, axis=1))
                 cells = cells[rows] + value_columns[categories]
             else:
-                cells += value_columns[values]
+                cells += value_columns.take(values)
             return np.bincount(cells, minlength=span_count * width).reshape(span_count, width)[:, :-1]
 
         return count_rows
@@ -70,9 +89,11 @@ def check_sampling(
     labels: RowLabels | None,
     findings: Findings,
     restart_rows: Sequence[int] = (),
-) -> tuple[list[CountStatistics], float]:
-    """Return the statistics, and the log10 p-value below which one of them rejects."""
+) -> SamplingTests:
     families = _build_client_families(history, used_clients) if history.strata else []
+    jobs: list[_Job] = [
+        functools.partial(_test_absences, clients, history.batch_size) for clients in families[:1]
+    ]
     if labels and not labels.is_supported:
         findings.add_note("P5", "classes are not tested: labels are not class indices or multi-label vectors")
     elif labels and labels.class_count:
@@ -81,9 +102,20 @@ def check_sampling(
         bounds = np.unique([*first_rows, *drop_rows, *restart_rows, len(used_clients)])
         names = [str(index) for index in range(labels.class_count)]
         families.append(_Categories("class", names, labels.values, np.arange(len(names)), bounds, None))
-    statistics = [entry for family in families for entry in _compute_statistics(family, history.batch_size)]
-    threshold = math.log10(FALSE_REJECTION_PROBABILITY / max(1, 2 * len(statistics)))
-    for entry in sorted(statistics, key=lambda entry: min(entry.mean_log10_p, entry.variance_log10_p)):
+    jobs += [job for family in families for job in _iterate_span_jobs(family, history.batch_size)]
+    results = map_jobs(lambda index: jobs[index](), range(len(jobs)), len(used_clients))
+    entries = [entry for result in results for entry in result]
+    tests = SamplingTests(
+        [entry for entry in entries if isinstance(entry, CountStatistics)],
+        [entry for entry in entries if isinstance(entry, AbsenceStatistics)],
+    )
+    _report_rejections(tests, findings)
+    return tests
+
+
+def _report_rejections(tests: SamplingTests, findings: Findings) -> None:
+    threshold = tests.rejection_log10_p
+    for entry in sorted(tests.statistics, key=lambda entry: entry.log10_p):
         subject = f"{entry.family} {entry.name!r} in spans of {entry.span_steps} steps"
         if entry.mean_log10_p < threshold:
             findings.add_violation(
@@ -97,7 +129,19 @@ def check_sampling(
                 f"{subject}: the variance is {entry.variance_ratio:.2f} times the hypergeometric one "
                 f"(p < 1e{math.ceil(entry.variance_log10_p)})",
             )
-    return statistics, threshold
+        if entry.sliding_log10_p < threshold <= min(entry.mean_log10_p, entry.variance_log10_p):
+            findings.add_violation(
+                "P5",
+                f"{subject}: the counts in sliding spans are not hypergeometric "
+                f"(p < 1e{math.ceil(entry.sliding_log10_p)})",
+            )
+    for absence in tests.absences:
+        if absence.log10_p < threshold:
+            findings.add_violation(
+                "P5",
+                f"client {absence.name!r} is absent from too many consecutive steps, up to "
+                f"{absence.longest_steps:,} (p < 1e{math.ceil(absence.log10_p)})",
+            )
 
 
 def _insert_unreadable_slots(history: History, used_clients: SpillArray) -> SpillArray:
@@ -132,7 +176,17 @@ def _build_client_families(history: History, used_clients: SpillArray) -> list[_
     ]
 
 
-def _compute_statistics(categories: _Categories, batch_size: int) -> list[CountStatistics]:
+def _test_absences(clients: _Categories, batch_size: int) -> list[AbsenceStatistics]:
+    assert clients.pools is not None
+    runs, bounds = AbsenceRuns(len(clients.names), batch_size), clients.stratum_bounds.tolist()
+    for start, stop, pool in zip(bounds[:-1], bounds[1:], clients.pools, strict=True):
+        runs.add_stratum(clients.values, start, stop, pool)
+    return list(
+        map(AbsenceStatistics, clients.names, runs.longest_steps.tolist(), runs.compute_log10_p().tolist())
+    )
+
+
+def _iterate_span_jobs(categories: _Categories, batch_size: int) -> Iterator[_Job]:
     bounds, category_count = categories.stratum_bounds, len(categories.names)
     cumulative = count_between_bounds(
         categories.build_counter(np.arange(category_count)), bounds, category_count
@@ -143,16 +197,7 @@ def _compute_statistics(categories: _Categories, batch_size: int) -> list[CountS
         pools, pool_sizes = categories.pools, categories.pools.sum(axis=1)
     fractions = (pools * (np.diff(bounds) / np.maximum(pool_sizes, 1))[:, None]).sum(axis=0) / bounds[-1]
 
-    def iterate_jobs() -> Iterator[tuple[int, Array]]:
-        for span_steps in SPAN_STEPS:
-            span_rows = span_steps * batch_size
-            min_fraction = 0 if span_steps == SPAN_STEPS[-1] else MIN_EXPECTED_COUNT / span_rows
-            selected = np.flatnonzero(fractions > min_fraction)
-            for start in range(0, len(selected), span_rows):  # A job then has about one count for each row.
-                yield span_steps, selected[start : start + span_rows]
-
-    def test_spans(job: tuple[int, Array]) -> list[CountStatistics]:
-        span_steps, selected = job
+    def test_spans(span_steps: int, selected: Array) -> list[CountStatistics]:
         span_rows = span_steps * batch_size
         pool_ends = pools[:, selected] + cumulative[:-1, selected]
         sums = compute_span_sums(
@@ -162,6 +207,7 @@ def _compute_statistics(categories: _Categories, batch_size: int) -> list[CountS
             pool_ends,
             span_rows,
             categories.censored_strata,
+            min(span_steps, SLIDING_PHASE_COUNT),
         )
         return [
             CountStatistics(categories.family, categories.names[category], span_steps, *values)
@@ -170,4 +216,9 @@ def _compute_statistics(categories: _Categories, batch_size: int) -> list[CountS
             )
         ]
 
-    return [entry for result in map_jobs(test_spans, iterate_jobs(), bounds[-1]) for entry in result]
+    for span_steps in SPAN_STEPS:
+        span_rows = span_steps * batch_size
+        min_fraction = 0 if span_steps == SPAN_STEPS[-1] else MIN_EXPECTED_COUNT / span_rows
+        selected = np.flatnonzero(fractions > min_fraction)
+        for start in range(0, len(selected), span_rows):  # A job then has few counts for each row.
+            yield functools.partial(test_spans, span_steps, selected[start : start + span_rows])

@@ -49,7 +49,7 @@ def _group_categories(result: AuditResult, family: Family) -> list[_Category]:
 
 
 def _get_point_class(result: AuditResult, category: _Category) -> str:
-    log10_p = min(min(entry.mean_log10_p, entry.variance_log10_p) for entry in category)
+    log10_p = min(entry.log10_p for entry in category)
     return "rejected" if log10_p < result.rejection_log10_p else "point"
 
 
