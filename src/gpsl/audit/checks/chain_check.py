@@ -12,6 +12,7 @@ from gpsl.audit.replay import segments
 from gpsl.audit.replay.history import History
 from gpsl.audit.result import Findings
 from gpsl.client.records import CHAIN_FILE_NAME, SampleRecord, get_previous_run_path
+from gpsl.client.upload_records import UploadRecord
 from gpsl.ledger.chain import LINK_BYTES, MAGIC, count_valid_links, decode_links
 
 
@@ -113,6 +114,21 @@ class ChainCheck:
                 continue
             findings.add_violation(
                 "P3", f"for window {record.window}, client {name!r} received version {version} {problem}"
+            )
+
+    def check_uploaded_weights(self, name: str, records: list[UploadRecord], findings: Findings) -> None:
+        """Any committed version is valid here. `UploadDecoder` compares it with that of each row's window."""
+        link_count = len(self._history.chain) + len(self._later_links) // LINK_BYTES
+        for record in records:
+            version = record.weights_version
+            if not 0 <= version < record.link_count or (version >= link_count and self._is_final):
+                problem = "before its commit"
+            elif version < link_count and record.weights_digest != self._get_weights_digest(version):
+                problem = "with other weights than the committed ones"
+            else:
+                continue
+            findings.add_violation(
+                "P3", f"for epoch {record.epoch}, client {name!r} received version {version} {problem}"
             )
 
     def _read_links(self, first_index: int, link_count: int) -> bytes:

@@ -11,14 +11,16 @@ import numpy as np
 from numpy.typing import ArrayLike
 
 from gpsl.audit.checks.chain_check import ChainCheck
-from gpsl.audit.checks.record_scanner import FileIndex, RecordScanner, ScannedFile
+from gpsl.audit.checks.record_scanner import FileIndex, Record, RecordScanner, ScannedFile
 from gpsl.audit.checks.sample_check import SampleCheck
 from gpsl.audit.checks.sample_decoding import ClientSamples, SampleDecoder
+from gpsl.audit.checks.uploaded_samples import UploadDecoder, UploadedSamples
 from gpsl.audit.parallel import map_jobs
 from gpsl.audit.replay.history import History
 from gpsl.audit.replay.segments import Segment, Segments
 from gpsl.audit.result import Findings
-from gpsl.client.records import SampleRecord
+from gpsl.client.records import UPLOAD_FILE_PREFIX, SampleRecord
+from gpsl.client.upload_records import UploadRecord
 from gpsl.errors import GpslError
 
 ROWS_PER_JOB = 250_000
@@ -30,9 +32,10 @@ class _ClientEvidence(NamedTuple):
     record_count: int
     samples: ClientSamples | None
     """None if the records are malformed."""
+    uploaded_samples: UploadedSamples | None
     findings: Findings
-    file_indices: list[FileIndex]
-    """Only for segment 0."""
+    file_indices: dict[str, list[FileIndex]]
+    """By file pattern, and only for segment 0."""
 
 
 @dataclass
@@ -46,10 +49,16 @@ class EvidenceCheck:
 
     def __post_init__(self) -> None:
         self.record_counts = [0] * len(self.history.client_names)
-        self._file_indices: list[list[FileIndex]] = [[] for _ in self.history.client_names]
+        self._file_indices: list[dict[str, list[FileIndex]]] = [{} for _ in self.history.client_names]
         self._segments = Segments(self.history)
         self._scanner = RecordScanner(
             "samples-*", msgspec.msgpack.Decoder(SampleRecord), self.history.batch_size, self._find_segments
+        )
+        self._upload_scanner = RecordScanner(
+            f"{UPLOAD_FILE_PREFIX}-*",
+            msgspec.msgpack.Decoder(UploadRecord),
+            self.history.batch_size,
+            self._find_upload_segments,
         )
 
     def check_records(self) -> None:
@@ -59,37 +68,75 @@ class EvidenceCheck:
     def _iterate_samples(self, segment: Segment) -> Iterator[ClientSamples | None]:
         """Yield in client order."""
         decoder = SampleDecoder(self.history, segment)
+        uploads = UploadDecoder(self.history, segment) if segment.commits["is_stored"].any() else None
         results = map_jobs(
-            lambda clients: [self._read_client(segment, decoder, client) for client in clients],
+            lambda clients: [self._read_client(segment, decoder, uploads, client) for client in clients],
             divide_clients(segment.row_counts),
             len(self.history.row_clients) if self.directories else 0,
         )
         for client, evidence in enumerate(itertools.chain.from_iterable(results)):
             self.findings.add_findings(evidence.findings)
             self.record_counts[client] += evidence.record_count
-            self._file_indices[client] += evidence.file_indices
-            yield evidence.samples
+            self._file_indices[client] |= evidence.file_indices
+            if uploads and evidence.samples and (uploaded := evidence.uploaded_samples):
+                self._add_restart_rows(client, uploaded)
+                yield uploads.add_samples(evidence.samples, uploaded)
+            else:
+                yield evidence.samples
+        if uploads:
+            uploads.check_checksums(self.findings)
 
-    def _read_client(self, segment: Segment, decoder: SampleDecoder, client: int) -> _ClientEvidence:
+    def _add_restart_rows(self, client: int, uploaded: UploadedSamples) -> None:
+        """Labels may change at the first row of each later file. The keys of other files are not negative."""
+        for number in filter(None, np.unique(uploaded.file_numbers).tolist()):
+            first_row = int(uploaded.rows[uploaded.file_numbers == number].min())
+            self.samples.restart_rows.setdefault((client, -number), first_row)
+
+    def _read_client(
+        self, segment: Segment, decoder: SampleDecoder, uploads: UploadDecoder | None, client: int
+    ) -> _ClientEvidence:
         name, findings = self.history.client_names[client], Findings()
-        files: list[ScannedFile[SampleRecord]] = []
-        try:
-            if segment.index:
-                files = [
-                    self._scanner.read_segment(file, segment.index) for file in self._file_indices[client]
-                ]
-            elif self.directories:
-                files = self._scanner.scan_directory(self.directories[client], name)
-        except (OSError, GpslError, msgspec.DecodeError) as error:
-            findings.add_missing_evidence(f"cannot read the records of client {name!r}: {error}")
+        file_indices: dict[str, list[FileIndex]] = {}
+
+        def read_files(scanner: RecordScanner[Record]) -> list[ScannedFile[Record]]:
+            try:
+                if segment.index:
+                    indices = self._file_indices[client].get(scanner.file_pattern, [])
+                    return [scanner.read_segment(index, segment.index) for index in indices]
+                files = scanner.scan_directory(self.directories[client], name) if self.directories else []
+            except (OSError, GpslError, msgspec.DecodeError) as error:
+                findings.add_missing_evidence(f"cannot read the records of client {name!r}: {error}")
+                return []
+            file_indices[scanner.file_pattern] = [file.file_index for file in files]
+            return files
+
+        files, upload_files = read_files(self._scanner), [f.records for f in read_files(self._upload_scanner)]
         for file in files:
             self.chains.check_weights(name, file.records, findings)
+        record_by_epoch = {r.epoch: r for records in upload_files for r in records}
+        new_epochs = {
+            e for e, r in record_by_epoch.items() if self._find_upload_segments([r]).start == segment.index
+        }
+        new_uploads = [record for records in upload_files for record in records if record.epoch in new_epochs]
+        self.chains.check_uploaded_weights(name, new_uploads, findings)
         return _ClientEvidence(
-            sum(len(file.records) for file in files),
+            sum(len(file.records) for file in files) + len(new_uploads),
             decoder.decode_records(client, files, findings),
+            uploads.decode_records(client, upload_files, findings) if uploads else None,
             findings,
-            [] if segment.index else [file.file_index for file in files],
+            file_indices,
         )
+
+    def _find_upload_segments(self, records: list[UploadRecord]) -> range:
+        """Any row of an epoch may have any rank, so a record belongs to all segments of its epoch."""
+        history, epochs = self.history, [max(record.epoch, 0) for record in records]
+        start_row, stop_row = (
+            history.epochs[epoch].first_row if epoch < len(history.epochs) else len(history.row_clients)
+            for epoch in (min(epochs), max(epochs) + 1)
+        )
+        steps = np.array([start_row, max(start_row, stop_row - 1)]) // history.batch_size
+        first, last = (np.searchsorted(history.window_steps, steps, "right") - 1).tolist()
+        return range(self._segments.find_segment(first), self._segments.find_segment(last) + 1)
 
     def _find_segments(self, records: list[SampleRecord]) -> range:
         windows = [record.window for record in records]

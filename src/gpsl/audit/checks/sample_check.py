@@ -54,7 +54,7 @@ class SampleCheck:
     ) -> bool:
         """Return whether the client has a record of every window of `segment` in which it has a slot."""
         self.restart_rows |= {(client, number): row for number, row in samples.restart_rows.items()}
-        if len(samples.windows) == 0:
+        if len(samples.windows) == len(samples.rows) == 0:
             return bool(segment.row_counts[client] == 0)
         self._check_epochs(segment, client, samples)
         self._check_boundary_steps(segment, client, samples)

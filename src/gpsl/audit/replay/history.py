@@ -35,6 +35,8 @@ COMMIT_DTYPE = np.dtype(
         ("requested_at", float),
         ("mean_loss", float),
         ("is_revisable", bool),  # It may have holes, and so several revisions in a client's records.
+        ("is_stored", bool),  # Its rows came from the row store.
+        ("row_checksum", np.uint64),
     ]
 )
 

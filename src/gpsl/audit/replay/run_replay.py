@@ -222,6 +222,8 @@ class _RunReplay:
             window.requested_at,
             window.mean_loss,
             is_revisable,
+            window.row_checksum is not None,
+            window.row_checksum or 0,
         )
         history.commits.append_items(np.array(commit, COMMIT_DTYPE))
         assert history.schedule

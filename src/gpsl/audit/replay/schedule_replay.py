@@ -26,7 +26,7 @@ class ScheduleReplay:
         self.max_staleness_steps = 0
         """The most steps of client-side training from a window's weights version to that window's end."""
         self.pipeline = initialization.pipeline
-        self._trained_steps = array("q", [0])
+        self.trained_steps = array("q", [0])
         """The steps in which the client layers trained, indexed by weights version."""
         self._step_count = 0
         self._is_replanned = False
@@ -38,7 +38,7 @@ class ScheduleReplay:
     @property
     def client_training_fraction(self) -> float:
         """The share of the committed steps in which the client layers trained."""
-        return self._trained_steps[-1] / max(1, self._step_count)
+        return self.trained_steps[-1] / max(1, self._step_count)
 
     def apply_command(self, command: commands.Command) -> None:
         """Call it for each command of the run after its initialization."""
@@ -58,7 +58,7 @@ class ScheduleReplay:
             case commands.SkipBackward():
                 self.skipped_backward_windows.update(command.windows)
             case commands.RestoreBackward():
-                commit_count = len(self._trained_steps) - 1
+                commit_count = len(self.trained_steps) - 1
                 self.skipped_backward_windows -= {w for w in command.windows if w >= commit_count}
 
     def _commit_window(self, window: commands.CommitWindow) -> None:
@@ -69,10 +69,10 @@ class ScheduleReplay:
         self._is_extended = self._is_extended_after_commit
         self._is_replanned = self._is_extended_after_commit = False
         self.trains_client[window.window] &= window.window not in self.skipped_backward_windows
-        trained_steps = self._trained_steps[-1] + window.step_count * self.trains_client[window.window]
-        staleness = trained_steps - self._trained_steps[self.weights_versions[window.window]]
+        trained_steps = self.trained_steps[-1] + window.step_count * self.trains_client[window.window]
+        staleness = trained_steps - self.trained_steps[self.weights_versions[window.window]]
         self.max_staleness_steps = max(self.max_staleness_steps, staleness)
-        self._trained_steps.append(trained_steps)
+        self.trained_steps.append(trained_steps)
         self._step_count += window.step_count
         if window.schedule and window.schedule != self.changes[-1].schedule:
             self.changes.append(ScheduleChange(self._step_count, window.schedule))
@@ -83,7 +83,7 @@ class ScheduleReplay:
         del self.weights_versions[first_window:], self.trains_client[first_window:]
 
     def _plan_windows(self) -> None:
-        version, schedule = len(self._trained_steps) - 1, self.changes[-1].schedule
+        version, schedule = len(self.trained_steps) - 1, self.changes[-1].schedule
         new_count = version + schedule.pipeline_depth - len(self.weights_versions)
         self.weights_versions.extend([version] * new_count)
         self.trains_client.extend([schedule.trains_client] * new_count)

@@ -8,6 +8,8 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+SPLIT_MIX_INCREMENT = np.uint64(0x9E3779B97F4A7C15)
+
 
 def replay_substitutes(
     epoch_key: str,
@@ -54,7 +56,11 @@ def replay_substitutes(
 def _compute_split_mix(key: str, indices: NDArray[Any]) -> NDArray[Any]:
     """A bijection of the uint64 `indices`, so an order by it has no ties."""
     state = int.from_bytes(hashlib.shake_128(f"gpsl/substitute/{key}".encode()).digest(8), "little")
-    values: NDArray[Any] = np.uint64(state) + indices * np.uint64(0x9E3779B97F4A7C15)
+    return mix_bits(np.uint64(state) + indices * SPLIT_MIX_INCREMENT)
+
+
+def mix_bits(values: NDArray[Any]) -> NDArray[Any]:
+    """Apply the output function of SplitMix64 to each uint64."""
     values = (values ^ values >> 30) * np.uint64(0xBF58476D1CE4E5B9)
     values = (values ^ values >> 27) * np.uint64(0x94D049BB133111EB)
     values ^= values >> 31

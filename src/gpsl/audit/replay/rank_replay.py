@@ -1,0 +1,35 @@
+"""Repeats the ranks and the checksum of stored rows, so that the audit need not trust the leader's code."""
+
+import hashlib
+
+import numpy as np
+
+from gpsl.audit.replay.epoch_replay import Array
+from gpsl.audit.replay.substitute_replay import SPLIT_MIX_INCREMENT, mix_bits
+from gpsl.ledger.commands import Allocation
+
+
+def replay_ranks(allocation: Allocation, seed: int, client: int) -> Array:
+    """Return the rank of each position: those of the head, and then all others in order."""
+    ranks = np.arange(allocation.sample_count)
+    if not allocation.head_count:
+        return ranks
+
+    def compute_sort_keys(kind: str) -> Array:
+        key = f"gpsl/{kind}/{seed}/{allocation.epoch}/{client}"
+        return np.frombuffer(hashlib.shake_128(key.encode()).digest(8 * len(ranks)), "<u8")
+
+    if not (head := list(allocation.head_indices)):
+        keys = compute_sort_keys("head")
+        last = min(allocation.head_count + len(allocation.excluded), len(keys)) - 1
+        head = sorted(np.flatnonzero(keys <= np.partition(keys, last)[last]).tolist(), key=keys.item)
+    head = [index for index in head if index not in allocation.excluded][: allocation.head_count]
+    keys = compute_sort_keys("order")
+    head_ranks = [np.count_nonzero(keys[:i] <= keys[i]) + np.count_nonzero(keys[i:] < keys[i]) for i in head]
+    return np.concatenate([np.array(head_ranks, np.int64), np.delete(ranks, head_ranks)])
+
+
+def replay_row_checksum(clients: Array, indices: Array) -> int:
+    """Return the `CommitWindow.row_checksum` of a window with these samples."""
+    values = mix_bits((clients.astype(np.uint64) << 32 | indices) + SPLIT_MIX_INCREMENT)
+    return int(mix_bits(values + np.arange(len(values), dtype=np.uint64) + SPLIT_MIX_INCREMENT).sum())
