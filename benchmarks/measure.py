@@ -26,7 +26,7 @@ from typing import NamedTuple
 import psutil
 
 from gpsl.audit.ledger_file import read_ledger
-from gpsl.ledger.commands import CommitWindow, RecordActivity, StartRun, decode_record
+from gpsl.ledger.commands import CommitWindow, RecordActivity, SealWindow, StartRun, decode_record
 
 SAMPLE_INTERVAL_S = 2.0
 SUMMARY_KEYS = """
@@ -71,13 +71,13 @@ def read_memory(process):
 
 
 def sample_processes(launcher):
-    """Return each process's kind and CPU seconds by its id, and the memory in bytes by replica."""
+    """Return each process's kind, CPU seconds and replica by its id, and the memory in bytes by replica."""
     cpu_times, memory = {}, defaultdict(dict)
     with contextlib.suppress(psutil.Error):
         for process in (launcher, *launcher.children(recursive=True)):
             with contextlib.suppress(psutil.Error, OSError):
                 kind, replica = read_process_kind(process)
-                cpu_times[process.pid] = kind, sum(process.cpu_times()[:2])
+                cpu_times[process.pid] = kind, sum(process.cpu_times()[:2]), replica
                 memory[replica] |= read_memory(process)
     return Sample(time.time(), cpu_times, {replica: sum(sizes.values()) for replica, sizes in memory.items()})
 
@@ -99,14 +99,15 @@ def summarize_traffic(directory, step_count):
     }
 
 
-def count_cores(samples):
+def count_cores(samples, replica=None):
     """Return the mean cores in use between the first and the last of `samples`, by kind of process."""
     cores = defaultdict(float)
     if len(samples) > 1:
         first, last = samples[0], samples[-1]
         for process_id in first.cpu_times.keys() & last.cpu_times.keys():
-            kind, cpu_s = last.cpu_times[process_id]
-            cores[kind] += (cpu_s - first.cpu_times[process_id][1]) / (last.time - first.time)
+            kind, cpu_s, owner = last.cpu_times[process_id]
+            if replica in (None, owner):
+                cores[kind] += (cpu_s - first.cpu_times[process_id][1]) / (last.time - first.time)
     return dict(cores)
 
 
@@ -129,12 +130,29 @@ def summarize_steady_state(history, commits, depth):
     if len(points) <= 2 * depth:
         return {}
     rate = statistics.linear_regression(*zip(*points, strict=True)).slope
-    cores = count_cores([sample for sample in history if points[0][0] <= sample.time <= points[-1][0]])
+    samples = [sample for sample in history if points[0][0] <= sample.time <= points[-1][0]]
+    cores = count_cores(samples)
+    replicas = {replica for sample in samples for replica in sample.memory_bytes if replica}
+    replica_cores = (count_cores(samples, replica) for replica in replicas)
+    leader_cores = max(replica_cores, key=lambda counts: sum(counts.values()), default={})
     return {
         "steady_cpu_ms_per_step": {kind: 1000 * count / rate for kind, count in cores.items()},
+        "leader_cpu_ms_per_step": {kind: 1000 * count / rate for kind, count in leader_cores.items()},
         "steady_seconds": points[-1][0] - points[0][0],
         "steady_steps_per_second": rate,
     }
+
+
+def summarize_exact_step(commits, seals):
+    """Return the median times from a request to its seal's and its commit's proposal, and to the next one."""
+    sealed_at = {seal.window_index: seal_time for seal_time, seal in seals}
+    rows = [
+        [end - commit.requested_at for end in (sealed_at[commit.window], commit_time, following.requested_at)]
+        for (commit_time, commit), (_, following) in itertools.pairwise(commits)
+        if commit.window in sealed_at
+    ]
+    columns = zip(("seal", "commit", "next_request"), zip(*rows, strict=True), strict=False)
+    return {"median_ms_until": {name: 1000 * statistics.median(column) for name, column in columns}}
 
 
 def main():
@@ -153,10 +171,13 @@ def main():
             raise subprocess.CalledProcessError(launcher.returncode, command)
         summary = json.loads((directory / "summary.json").read_text())
         commits = read_commands(directory, CommitWindow)
+        seals = read_commands(directory, SealWindow)
         traffic = summarize_traffic(directory, summary["committed_steps"])
     result = {key: summary[key] for key in SUMMARY_KEYS.split() if key in summary}
     result |= traffic | summarize_samples(history, commits)
     result |= summarize_steady_state(history, commits, summary["pipeline_depth"])
+    if summary["pipeline_depth"] == 1:
+        result |= summarize_exact_step(commits, seals)
     print(json.dumps(json.loads(json.dumps(result), parse_float=lambda text: round(float(text), 4))))
     sys.exit(launcher.returncode)
 
