@@ -65,6 +65,22 @@ def test_shared_machine_is_bound_by_its_scarcest_resource(changes, expected_s):
     assert actual_s == pytest.approx(expected_s, rel=0.1)
 
 
+def test_synchronous_window_takes_its_key_from_the_nearest_participant():
+    workload = build_workload([500, 500], round_trip_ms=[10, 80])
+    links = build_link_profiles(workload, build_population(workload.population, workload.training.seed))
+    near_s, far_s = sorted(2 * link.one_way_delay_s for link in links)
+    actual_s = estimate(workload, WindowSchedule(5, 1), client_sync_s=0.01).train_s
+    assert actual_s == pytest.approx(20 * (2 * far_s + near_s + 0.01))
+
+
+@pytest.mark.parametrize(("step_s", "slow_step_count"), [(1, 100), (0, 1)])
+def test_slow_start_adds_two_round_trips_after_each_idle_period(step_s, slow_step_count):
+    costs = {"step_s": step_s, "weight_bytes": 17_000, "weight_gradient_bytes": 34_000}
+    workload = build_workload(round_trip_ms=50, slow_start_after_idle=True)
+    actual_s = estimate(workload, WindowSchedule(1, 1), **costs).train_s
+    assert actual_s == pytest.approx(100 * (step_s + 0.15) + slow_step_count * 0.1)
+
+
 def test_depth_overlaps_the_two_directions_of_a_link():
     workload = build_workload(bandwidth_mbit_s=8)
     costs = {"activation_bytes": 10**5, "activation_gradient_bytes": 10**5}

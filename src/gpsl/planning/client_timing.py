@@ -7,6 +7,7 @@ from numpy.typing import NDArray
 
 from gpsl.planning.outages import Outages
 from gpsl.simulation.population import build_population
+from gpsl.simulation.slow_start import CongestionWindows
 from gpsl.simulation.stalls import build_link_profiles
 from gpsl.simulation.workload import Workload
 
@@ -45,6 +46,9 @@ class Clients:
         self._download_s_per_byte = 1 / np.array(
             [link.downlink_bytes_per_s or np.inf for link in self._links]
         )
+        self._has_slow_start = workload.network.slow_start_after_idle
+        self._download_windows = CongestionWindows(2 * self._delays_s, self._download_s_per_byte)
+        self._upload_windows = CongestionWindows(2 * self._delays_s, self._upload_s_per_byte)
         self.outages = Outages(workload)
         count = len(self._links)
         self._running_periods_s = np.zeros((2, count))
@@ -68,6 +72,9 @@ class Clients:
         delays_s = self._delays_s[clients]
         download_s = request_bytes * self._download_s_per_byte[clients]
         upload_s = reply_bytes * self._upload_s_per_byte[clients]
+        if self._has_slow_start:
+            download_s += self._download_windows.send_bytes(sent_s, clients, request_bytes)
+            upload_s += self._upload_windows.send_bytes(sent_s, clients, reply_bytes)
         times_s = self.downlinks.serve_work(sent_s, download_s, weight, clients) + delays_s
         times_s = self.processors.serve_work(self._skip_stalls(times_s, clients), work_s, weight, clients)
         times_s = np.maximum(times_s, scheduled_s + delays_s)
@@ -76,6 +83,9 @@ class Clients:
         upload = self.uplinks.serve_urgent_work if is_backward else self.uplinks.serve_work
         times_s = upload(self._skip_stalls(times_s, clients), upload_s, weight, clients)
         return np.asarray(times_s + delays_s)
+
+    def find_nearest_client(self, clients: Indices) -> int:
+        return int(clients[self._delays_s[clients].argmin()])
 
     def answer_key_request(self, sent_s: float, client: int) -> float:
         """Return when the key of a window's sum arrives. It needs no computation."""

@@ -43,8 +43,9 @@ MAX_WINDOW_BYTES = 2**30
 TOTAL_STEPS = 10**6
 REQUEST_S = 40e-6
 COMMIT_S = 0.002
+CLIENT_SYNC_S = 0.0006
 STATE_BYTES_PER_S = 600e6
-"""These three are the same for every Task; see journal/timing-model.md."""
+"""These four are the same for every Task; see journal/timing-model.md."""
 
 
 class CostRequest(msgspec.Struct, frozen=True):
@@ -138,6 +139,7 @@ def measure_costs(request: CostRequest, engine: ClientEngine, loader: SampleLoad
         leader_s_per_byte=8e-6 / request.leader_mbit_s,
         client_forward_s=forward_s,
         client_backward_s=backward_s,
+        client_sync_s=CLIENT_SYNC_S,
         activation_bytes=count_row_bytes(batch.activations, batch.labels),
         activation_gradient_bytes=count_row_bytes(trainer.activation_gradients),
         weight_bytes=count_bytes(trainer.initialized.weights.content),

@@ -48,6 +48,8 @@ class Costs:
     client_forward_s: float = 0.0
     client_backward_s: float = 0.0
     """Like `client_forward_s`, for one sample."""
+    client_sync_s: float = 0.0
+    """The time for which a client waits for its disk before each forward reply."""
     activation_bytes: int = 0
     """One sample's activations and label. Bytes on a client's link count after compression."""
     activation_gradient_bytes: int = 0
@@ -201,7 +203,7 @@ class _Simulation:
             replied_s = self._exchange_messages(
                 time_s, window, weight_bytes, quotas * costs.activation_bytes, is_backward=False
             )
-            self._last_activations_s = max(self._last_activations_s, replied_s)
+            self._last_activations_s = max(self._last_activations_s, replied_s + costs.client_sync_s)
             self._schedule_phase(self._last_activations_s, window, self._train_window)
 
     def _train_window(self, time_s: float, window: int) -> None:
@@ -225,7 +227,9 @@ class _Simulation:
                 np.full(len(quotas), costs.weight_gradient_bytes),
                 is_backward=True,
             )
-            time_s = self._clients.answer_key_request(time_s, clients[quotas.argmax()])
+            is_pipelined = self._windows[window][0].delay_windows > 0
+            holder = clients[quotas.argmax()] if is_pipelined else self._clients.find_nearest_client(clients)
+            time_s = self._clients.answer_key_request(time_s, holder)
         self._last_gradients_s = max(self._last_gradients_s, time_s, copied_s)
         replicate_prefix = functools.partial(self._replicate_prefix, self._last_gradients_s)
         self._schedule_phase(copied_s, window, replicate_prefix)
@@ -296,7 +300,9 @@ class _SharedMachineSimulation(_Simulation):
         costs: Costs,
         machine: SharedMachine,
     ) -> None:
-        super().__init__(workload, windows, dataclasses.replace(costs, leader_s_per_byte=0.0))
+        sync_s = costs.client_sync_s * workload.simulation.client_fsync
+        costs = dataclasses.replace(costs, leader_s_per_byte=0.0, client_sync_s=sync_s)
+        super().__init__(workload, windows, costs)
         self._machine = machine
         self._cores, self._hosts, self._gateways = (Resource() for _ in range(3))
 

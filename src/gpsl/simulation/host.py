@@ -87,7 +87,7 @@ class _Host:
             config.workload.training.task,
             self._directory.get_client_state(client),
             self._directory.records / name,
-            syncs_records=False,
+            syncs_records=config.workload.simulation.client_fsync,
         )
 
         def report_failure(error: Exception) -> None:

@@ -13,6 +13,7 @@ import msgspec
 
 from gpsl.client.connection.runner import Dialer
 from gpsl.protocol.client_messages import DatasetLoaded, ForwardRequest
+from gpsl.simulation.slow_start import CongestionWindows
 from gpsl.simulation.stalls import LinkProfile
 from gpsl.transport.connection import Connection
 from gpsl.transport.framing import encode_frames
@@ -51,6 +52,10 @@ class SimulatedLink(Dialer):
         self._profile = profile
         self._network = network
         self._uplink_free_at = self._downlink_free_at = 0.0
+        self._uplink_window, self._downlink_window = (
+            CongestionWindows([2 * profile.one_way_delay_s], [1 / (bytes_per_s or math.inf)])
+            for bytes_per_s in (profile.bytes_per_s, profile.downlink_bytes_per_s)
+        )
 
     def is_frozen(self, replica: int) -> bool:
         return self.freeze_count > 0 or replica in self._network.partitioned_replicas
@@ -58,12 +63,16 @@ class SimulatedLink(Dialer):
     def get_arrival_time(self, now: float, byte_count: int) -> float:
         """Return when the client reads bytes that a replica sent at `now`."""
         transfer_s = byte_count / (self._profile.downlink_bytes_per_s or math.inf)
+        if self._profile.has_slow_start:
+            transfer_s += float(self._downlink_window.send_bytes(now, 0, byte_count))
         self._downlink_free_at = max(now, self._downlink_free_at) + transfer_s
         return self._get_resume_time(self._downlink_free_at + self._profile.one_way_delay_s)
 
     def get_delivery_time(self, now: float, byte_count: int) -> float:
         """Return when a replica receives bytes that the client wrote at `now`."""
         transfer_s = byte_count / (self._profile.bytes_per_s or math.inf)
+        if self._profile.has_slow_start:
+            transfer_s += float(self._uplink_window.send_bytes(now, 0, byte_count))
         self._uplink_free_at = self._get_resume_time(max(now, self._uplink_free_at)) + transfer_s
         return self._uplink_free_at + self._profile.one_way_delay_s
 

@@ -78,10 +78,14 @@ class LinkProfile:
         "_running_until_s",
         "bytes_per_s",
         "downlink_bytes_per_s",
+        "has_slow_start",
         "one_way_delay_s",
     )
 
-    def __init__(self, one_way_delay_s: float, bytes_per_s: float | None) -> None:
+    def __init__(
+        self, one_way_delay_s: float, bytes_per_s: float | None, has_slow_start: bool = False
+    ) -> None:
+        self.has_slow_start = has_slow_start
         self.one_way_delay_s = one_way_delay_s
         self.bytes_per_s = self.downlink_bytes_per_s = bytes_per_s
         self._processes: list[_StallProcess] = []
@@ -119,7 +123,10 @@ def build_link_profiles(workload: Workload, population: Population) -> list[Link
         values: list[float] = rng.uniform(low, high, client_count).tolist()
         return values
 
-    profiles = [LinkProfile(value / 2000, None) for value in draw_values(network.round_trip_ms)]
+    profiles = [
+        LinkProfile(value / 2000, None, network.slow_start_after_idle)
+        for value in draw_values(network.round_trip_ms)
+    ]
     unset: list[float | None] = [None] * client_count
     for profile, default, uplink, downlink in zip(
         profiles,

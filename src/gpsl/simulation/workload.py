@@ -124,12 +124,22 @@ class NetworkSettings(Table, frozen=True):
     """By client. The default is `bandwidth_mbit_s`."""
     downlinks_mbit_s: list[PositiveFloat | None] | None = None
     """By client. The default is the client's uplink."""
+    slow_start_after_idle: bool = False
+    """Set it to model hosts that have neither BBR nor the sysctl (journal/decisions/slow-start.md)."""
 
     def __post_init__(self) -> None:
         for key in ("round_trip_ms", "bandwidth_mbit_s"):
             value = getattr(self, key)
             if isinstance(value, list) and (len(value) != 2 or value[0] > value[1]):
                 raise ValueError(f"{key} = {value} must be a number, or [low, high] with low <= high")
+
+
+class SimulationSettings(Table, frozen=True):
+    """The `[simulation]` table."""
+
+    client_fsync: bool = False
+    """Whether clients sync their files, as deployed ones do. The clients of one host process would wait for
+    each other's syncs, so set it only with few clients for each host (journal/decisions/exact-step.md)."""
 
 
 class StallSettings(Table, frozen=True):
@@ -193,6 +203,7 @@ class Workload(RunSettings, frozen=True, kw_only=True):
     stalls: tuple[StallSettings, ...] = ()
     off_periods: tuple[OffPeriod, ...] = ()
     faults: tuple[Fault, ...] = ()
+    simulation: SimulationSettings = SimulationSettings()
 
     def __post_init__(self) -> None:
         if self.population.pool_size < self.training.batch_size:
