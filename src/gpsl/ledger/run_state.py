@@ -190,6 +190,13 @@ class RunState(msgspec.Struct):
         """The epoch of the next inventory round."""
         return self.epoch.index + (not self.is_epoch_provisional) if self.epoch else 0
 
+    @property
+    def records_inventories(self) -> bool:
+        """Whether the next epoch opens from `inventories`, because the next window has no backward phase."""
+        if self.initialization is None or self.epoch is None:
+            return self.settings.training.max_prefetch_bytes > 0
+        return not (self.planned_windows[0].trains_client or self.is_epoch_provisional)
+
     def get_inventory(self, client: int, epoch: int) -> commands.RecordedInventory | None:
         return next(
             (item for item in self.inventories.get(client, ()) if item.allocation.epoch == epoch), None

@@ -8,9 +8,7 @@ import itertools
 import math
 from collections.abc import Collection
 
-import numpy as np
-
-from gpsl.sampling.permutation import build_sample_order, iterate_head_candidates
+from gpsl.sampling.permutation import build_sample_order, find_sample_ranks, iterate_head_candidates
 
 _MARGIN = 6
 
@@ -39,6 +37,4 @@ def list_head_candidates(
             count -= index not in tail_indices
     if not indices:
         return ()
-    ranks = np.empty(sample_count, np.int64)
-    ranks[build_sample_order(sample_count, seed, epoch, client)] = np.arange(sample_count)
-    return tuple(zip(indices, ranks[indices].tolist(), strict=True))
+    return tuple(zip(indices, find_sample_ranks(sample_count, seed, epoch, client, indices), strict=True))

@@ -1,5 +1,6 @@
 """A client's keyed order of its own samples. It does not depend on the NumPy version."""
 
+import functools
 import hashlib
 from collections.abc import Collection, Iterator, Sequence
 
@@ -27,16 +28,58 @@ def build_sample_order(
     order = _build_permutation(sample_count, f"gpsl/order/{seed}/{epoch}/{client}")
     if head_count == 0:
         return order
+    head = _select_head(sample_count, seed, epoch, client, head_count, excluded, head_indices)
+    return np.concatenate([head, order[~np.isin(order, head)]])
+
+
+def _select_head(
+    sample_count: int,
+    seed: int,
+    epoch: int,
+    client: int,
+    head_count: int,
+    excluded: Sequence[int],
+    head_indices: Sequence[int],
+) -> Array:
     candidates = (
         np.array(head_indices, INDEX_DTYPE)
         if head_indices
         else _build_head_candidates(sample_count, seed, epoch, client)
     )
     candidates = candidates[: head_count + len(excluded)]
-    head = candidates[~np.isin(candidates, excluded)][:head_count]
+    head: Array = candidates[~np.isin(candidates, excluded)][:head_count]
     if len(head) < head_count:
         raise ValueError(f"head_count={head_count} exceeds the {len(head)} samples outside `excluded`")
-    return np.concatenate([head, order[~np.isin(order, head)]])
+    return head
+
+
+@functools.lru_cache(maxsize=4096)
+def compute_head_ranks(
+    sample_count: int,
+    seed: int,
+    epoch: int,
+    client: int,
+    head_count: int,
+    excluded: tuple[int, ...],
+    head_indices: tuple[int, ...],
+) -> tuple[int, ...]:
+    """Return the position that each head sample of `build_sample_order` would have without a head."""
+    head = _select_head(sample_count, seed, epoch, client, head_count, excluded, head_indices)
+    return tuple(find_sample_ranks(sample_count, seed, epoch, client, head.tolist()))
+
+
+def find_sample_ranks(
+    sample_count: int, seed: int, epoch: int, client: int, indices: Sequence[int]
+) -> list[int]:
+    """Return the positions of the sample `indices` in the order without a head. It sorts nothing."""
+    values = _draw_sort_keys(sample_count, f"gpsl/order/{seed}/{epoch}/{client}")
+    return [
+        int(
+            np.count_nonzero(values[:index] <= values[index])
+            + np.count_nonzero(values[index:] < values[index])
+        )
+        for index in indices
+    ]
 
 
 def find_head_ranks(
@@ -61,5 +104,8 @@ def _build_head_candidates(sample_count: int, seed: int, epoch: int, client: int
 
 def _build_permutation(length: int, key: str) -> Array:
     """Sort by 64-bit SHAKE-128 values. Unlike a Feistel network, this is uniform for tiny lengths too."""
-    values = np.frombuffer(hashlib.shake_128(key.encode()).digest(8 * length), "<u8")
-    return np.argsort(values, kind="stable").astype(INDEX_DTYPE)
+    return np.argsort(_draw_sort_keys(length, key), kind="stable").astype(INDEX_DTYPE)
+
+
+def _draw_sort_keys(length: int, key: str) -> Array:
+    return np.frombuffer(hashlib.shake_128(key.encode()).digest(8 * length), "<u8")

@@ -14,6 +14,7 @@ from tests.audit.recorded_run import RecordedRun
 def test_answer_to_an_earlier_round_is_progress_but_an_invalid_one_is_not(request_id, excluded, is_progress):
     leader = Mock()
     leader.opener.inventory = InventoryRound(5, RecordedRun([16], batch_size=8).state, None, [0], Mock(), 0.0)
+    leader.opener.add_inventory = leader.opener.inventory.add_inventory
     _handle_client_event(leader, 0, Inventory(request_id, 16, bytes(32), excluded, None))
     assert leader.membership.timers.record_progress.called == is_progress
     assert leader.opener.inventory.missing_clients == {0}

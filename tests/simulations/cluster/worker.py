@@ -10,6 +10,7 @@ from gpsl.client.datasets.sample_list import SampleListChangedError
 from gpsl.errors import TaskError
 from gpsl.protocol import client_messages as wire
 from gpsl.sampling import build_sample_order
+from gpsl.sampling.boundary import list_head_candidates, list_tail_candidates
 from gpsl.sampling.permutation import find_head_ranks
 from tests.simulations.cluster import model
 
@@ -49,7 +50,27 @@ class HashWorker:
         layout = model.LAYOUT if sample_count else None
         if layout and request.epoch and self._client.defect == "wrong layout":
             layout = model.WRONG_LAYOUT
-        return wire.Inventory(request.request_id, sample_count, digest, excluded, layout, ranks, b"", 1.0)
+        if not request.head_candidate_count:
+            return wire.Inventory(request.request_id, sample_count, digest, excluded, layout, ranks, b"", 1.0)
+        if request.tail_candidate_count:
+            self._get_order(previous := request.previous_allocation)
+            tail = list_tail_candidates(
+                previous.sample_count, self._seed, previous.epoch, self._index, request.tail_candidate_count
+            )
+        tail = tuple(index if index < sample_count else None for index in tail)
+        head = list_head_candidates(
+            sample_count, self._seed, request.epoch, self._index, request.head_candidate_count, tail
+        )
+        return wire.Inventory(
+            request.request_id,
+            sample_count,
+            digest,
+            (),
+            layout,
+            input_magnitude=1.0,
+            tail_candidates=tail,
+            head_candidates=head,
+        )
 
     def check_allocation(self, allocation):
         self._get_order(allocation)

@@ -84,10 +84,7 @@ def _open_session(leader: RunLeader, gateway: int, event: local.SessionOpened) -
     if leader.pipeline:
         leader.pipeline.requests.repeat_requests(client)
         leader.changes.seals.repeat_requests(client, leader.pipeline)
-    if leader.opener.inventory:
-        if is_new_process:
-            leader.opener.inventory.discard_inventory(client)
-        leader.opener.inventory.handle_session_opened(client)
+    leader.opener.handle_session_opened(client, is_new_process)
     if leader.evaluation:
         leader.evaluation.request_rows(client)
 
@@ -106,7 +103,7 @@ def _handle_client_event(leader: RunLeader, client: int, event: wire.ClientEvent
     match event:
         case wire.Inventory():
             leader.admissions.add_inventory(client, event)
-            if leader.opener.inventory and leader.opener.inventory.add_inventory(client, event):
+            if leader.opener.add_inventory(client, event):
                 if client not in leader.arbiter.get_conflicting_clients():
                     leader.membership.report_sample_count(client, event.sample_count)
                 leader.membership.presence.offline_clients.discard(client)

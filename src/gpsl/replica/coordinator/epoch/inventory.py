@@ -67,11 +67,7 @@ class InventoryRound:
             self.timed_out_clients.remove(client)
             self._rejoined_clients.add(client)
         if client in self.missing_clients:
-            positions = self._tail_positions.get(client, [])
-            allocation = self._run.epoch.get_allocation(client) if self._run.epoch else None
-            context = build_split_context(self._run, client, self._run.step_count)
-            request = InventoryRequest(self.request_id, self._epoch, allocation, positions, context)
-            self._sessions.send_request(client, request, _ENCODED_INDEX_BYTES * len(positions))
+            self._request_inventory(client)
 
     def discard_inventory(self, client: int) -> None:
         """Await `client` again, because another process with other data may have taken over."""
@@ -158,6 +154,13 @@ class InventoryRound:
         summaries = collect_split_summaries(self.inventories)
         return OpenEpoch(self._epoch, allocations, head.tobytes(), split_summaries=summaries)
 
+    def _request_inventory(self, client: int) -> None:
+        positions = self._tail_positions.get(client, [])
+        allocation = self._run.epoch.get_allocation(client) if self._run.epoch else None
+        context = build_split_context(self._run, client, self._run.step_count)
+        request = InventoryRequest(self.request_id, self._epoch, allocation, positions, context)
+        self._sessions.send_request(client, request, _ENCODED_INDEX_BYTES * len(positions))
+
     def _compute_limit(self, client_magnitudes: Iterable[float]) -> float | None:
         """Each client counts once, so that even the largest one cannot raise the limit."""
         magnitudes = list(filter(None, client_magnitudes))
@@ -187,6 +190,15 @@ def build_allocation(
         label_limit,
         is_reordered=inventory.is_reordered,
         probe_magnitude=inventory.probe_magnitude,
+    )
+
+
+def get_current_limits(run: RunState) -> tuple[float | None, float | None]:
+    """Return the limits on the inputs and on the labels in the current epoch."""
+    members = run.epoch.allocations if run.epoch else []
+    return (
+        next(filter(None, (member.max_input_magnitude for member in members if member)), None),
+        next(filter(None, (member.max_label_magnitude for member in members if member)), None),
     )
 
 

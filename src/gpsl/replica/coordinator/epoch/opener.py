@@ -1,5 +1,6 @@
 """Opens the next epoch: runs an inventory round, and before the first epoch initializes the run."""
 
+import functools
 import logging
 from collections.abc import Callable
 from typing import NamedTuple
@@ -13,6 +14,8 @@ from gpsl.protocol import client_messages as wire
 from gpsl.replica.coordinator.environment import Environment
 from gpsl.replica.coordinator.epoch.blocks import propose_blocks
 from gpsl.replica.coordinator.epoch.inventory import InventoryRound, describe_layout_mismatch
+from gpsl.replica.coordinator.epoch.recorded_round import RecordedRound
+from gpsl.replica.coordinator.epoch.recorder import InventoryRecorder
 from gpsl.replica.coordinator.membership.departures import Membership
 from gpsl.replica.coordinator.membership.drop_guard import GuardedLoss, check_opening
 from gpsl.replica.coordinator.membership.session_arbiter import SessionArbiter
@@ -53,7 +56,11 @@ class EpochOpener:
         self.initialization: PendingInitialization | None = None
         self.pool_problem = ""
         self.guarded_loss: GuardedLoss | None = None
+        self.recorder = InventoryRecorder(proposer, sessions)
         self._blocked_at: float | None = None
+        self._needs_recount = False
+        self._renewed_epoch: int | None = None
+        """The last epoch whose suspect recorded inventories were requested again."""
         self._proposer = proposer
         self._prepared = prepared
         self._environment = environment
@@ -91,7 +98,10 @@ class EpochOpener:
                 propose_blocks(self._proposer, needs_slots=True)
                 return
         candidates, now = self._membership.get_candidates(), self._environment.get_time()
-        self.inventory = InventoryRound(
+        create_round = (
+            functools.partial(RecordedRound, self.recorder) if run.records_inventories else InventoryRound
+        )
+        self.inventory = create_round(
             next(self._proposer.ids),
             run,
             tail,
@@ -100,10 +110,39 @@ class EpochOpener:
             now,
             self._membership.presence.offline_clients,
         )
+        if isinstance(self.inventory, RecordedRound):
+            epoch = run.next_epoch_index
+            if self._needs_recount:
+                self.inventory.renew_inventories(candidates)
+            elif epoch != self._renewed_epoch:
+                self.inventory.renew_inventories(c for c in candidates if self.recorder.is_suspect(c, epoch))
+            self._renewed_epoch = epoch
+        self._needs_recount = False
+
+    def handle_session_opened(self, client: int, is_new_process: bool) -> None:
+        if not (client in self._run.departures or self._awaits_recorded_inventory(client)):
+            self.recorder.repeat_request(client)
+        if self.inventory:
+            if is_new_process:
+                self.inventory.discard_inventory(client)
+            self.inventory.handle_session_opened(client)
+
+    def add_inventory(self, client: int, inventory: wire.Inventory) -> bool:
+        """Return whether the open round was waiting for `inventory`."""
+        if client in self._run.departures and not self._awaits_recorded_inventory(client):
+            self.recorder.cancel_request(client)  # A recorded inventory would bring the client back.
+        if self.recorder.record_inventory(client, inventory):
+            self._membership.timers.record_progress(client)
+        elif isinstance(self.inventory, RecordedRound):
+            return False
+        return bool(self.inventory and self.inventory.add_inventory(client, inventory))
 
     def complete_round(self) -> None:
         """Once every awaited client has answered, open the epoch, or set `pool_problem` or `guarded_loss`."""
         run, inventory = self._run, self.inventory
+        if isinstance(inventory, RecordedRound):
+            for client in sorted(inventory.missing_clients & run.inventories.keys()):
+                inventory.adopt_inventory(client)
         if inventory is None or inventory.get_awaited_clients():
             return
         layout = run.initialization.layout if run.initialization else inventory.get_majority_layout()
@@ -149,6 +188,7 @@ class EpochOpener:
         if self._blocked_at is not None and now > self._blocked_at + RECOUNT_HEARTBEATS * interval_s:
             self.inventory = self._blocked_at = None  # Count again: clients may have more samples by now.
             self._membership.boundary_failures.clear()
+            self._needs_recount = True
 
     def handle_initialized(self, reply: trainer.Initialized) -> None:
         if self.initialization is None or reply.training_pass != self.initialization.training_pass:
@@ -167,6 +207,9 @@ class EpochOpener:
             reply.schedule,
         )
         self._proposer.propose(command, [weights, state])
+
+    def _awaits_recorded_inventory(self, client: int) -> bool:
+        return isinstance(self.inventory, RecordedRound) and client in self.inventory.missing_clients
 
     def _is_tail_drawn(self) -> bool:
         """Commits do not change the tail's samples, but may turn its holes into skipped slots."""

@@ -15,6 +15,7 @@ from gpsl.replica.coordinator.epoch.inventory import (
     build_split_context,
     collect_split_summaries,
     describe_layout_mismatch,
+    get_current_limits,
 )
 from gpsl.replica.coordinator.epoch.opener import RECOUNT_HEARTBEATS
 from gpsl.replica.coordinator.membership.departures import Membership, is_excluded_by_operator
@@ -103,10 +104,7 @@ class Admissions:
             interval_s = get_heartbeat_interval_s(run.settings.cluster.departure_timeout_s)
             self._retry_times[client] = self._now + RECOUNT_HEARTBEATS * interval_s
             return
-        members = list(filter(None, run.epoch.allocations))
-        input_limit = next(filter(None, (member.max_input_magnitude for member in members)), None)
-        label_limit = next(filter(None, (member.max_label_magnitude for member in members)), None)
-        allocation = build_allocation(run, client, run.epoch.index, inventory, 0, input_limit, label_limit)
+        allocation = build_allocation(run, client, run.epoch.index, inventory, 0, *get_current_limits(run))
         command = extend_horizon(run, plan_admission(run, client, allocation))
         command = replace(command, split_summaries=collect_split_summaries({client: inventory}))
         if command.total_steps and not may_change_horizon:

@@ -133,7 +133,11 @@ class Membership:
                 self.report_problem(client, SAMPLE_LIST_CHANGED, is_outage=True)
             elif leave.reason == "announced":
                 run = self._run
-                if run.is_present(client) or run.departures[client].reason in commands.GUARDED_REASONS:
+                if (
+                    run.is_present(client)
+                    or client in run.inventories
+                    or run.departures[client].reason in commands.GUARDED_REASONS
+                ):
                     if not run.is_finished:
                         return True  # The drop guard counts it until its announcement is on record.
                     if not run.is_stopped and client not in run.leaving_clients:

@@ -16,6 +16,7 @@ from collections import Counter, defaultdict
 from gpsl.ledger.commands import DropSamples, VoidOpening
 from gpsl.ledger.run_state import RunState
 from gpsl.protocol import client_messages as wire
+from gpsl.replica.coordinator.epoch.recorded_round import list_head_indices
 from gpsl.replica.coordinator.membership.departures import Membership
 from gpsl.replica.coordinator.membership.drop_guard import (
     ALLOWED_UNREADABLE_SAMPLES,
@@ -175,7 +176,8 @@ class SampleReports:
                 logger.error("%s", loss.reason)
             self._hold_report(window, client, now).guarded_loss = loss
         elif not samples:
-            self._head_error = VoidOpening(client, event.detail)
+            indices = list_head_indices(run, client, [positions[row] for row in event.rows])
+            self._head_error = VoidOpening(client, event.detail, indices)
         else:
             self._membership.timers.record_progress(client)
             self._held.pop((client, window.spec.window), None)  # The drop may wait for a sealed window.
