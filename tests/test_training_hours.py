@@ -3,7 +3,7 @@ from datetime import datetime
 import pytest
 
 from gpsl.errors import ConfigurationError
-from gpsl.training_hours import TrainingHours
+from gpsl.training_hours import TrainingHours, have_overlap
 
 NIGHTS_AND_WEEKENDS = "Mon-Fri 19:00-06:30, sat-SUN 0:00 - 24:00"
 
@@ -43,3 +43,12 @@ def test_malformed_hours_are_refused(text):
 def test_hours_need_a_time_zone(time_zone):
     with pytest.raises(ConfigurationError, match=r"needs a cluster\.time_zone"):
         TrainingHours("19:00-06:00", time_zone)
+
+
+@pytest.mark.parametrize(
+    ("tokyo_hours", "is_overlapping"),
+    [("19:00-06:00", True), ("19:00-04:00", False), ("Sat 14:59-15:00", True), ("Sun 04:00-15:00", False)],
+)
+def test_overlap_is_found_across_time_zones(tokyo_hours, is_overlapping):
+    all_hours = [TrainingHours("Mon-Fri 19:00-06:00", "UTC"), TrainingHours(tokyo_hours, "Asia/Tokyo")]
+    assert have_overlap(all_hours, 1.8e9) == is_overlapping

@@ -1,7 +1,5 @@
 """Errors that the command line reports as one message, without a traceback."""
 
-PASS_MISMATCH = "two passes over the same samples"
-NON_FINITE_GRADIENT = "its weight gradients contain NaN or infinity (if training diverges, lower the rate)"
 SAMPLE_LIST_CHANGED = "the dataset differs from the sample list that was committed for this epoch"
 """The client logs it, and the leader shows it as that client's problem."""
 OLD_RUN_REMEDY = (
@@ -12,6 +10,9 @@ OLD_RUN_REMEDY = (
 
 class GpslError(Exception):
     """An error whose message names the cause and is meant for the user."""
+
+    code = ""
+    """A constant of `gpsl.protocol.error_codes`, if the leader acts on a client's error of this type."""
 
 
 class ConfigurationError(GpslError):

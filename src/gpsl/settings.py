@@ -135,6 +135,25 @@ class ClusterSettings(Table, frozen=True):
         return msgspec.structs.replace(self, deferral_timeout_s=None) if is_default else self
 
 
+class DeclaredRow(msgspec.Struct, frozen=True):
+    """What one sample sends, as the operator has measured it. A client refuses rows with more values."""
+
+    description: str
+    value_count: int
+
+
+class TaskPackage(msgspec.Struct, frozen=True):
+    """The signed description of a run's archive. See `gpsl.deployment.packages.signing`."""
+
+    digest: bytes
+    """The archive's SHA-256, which names its blob."""
+    byte_count: PositiveInt
+    row: DeclaredRow | None
+    certificate: bytes
+    """The operator's, in DER."""
+    signature: bytes
+
+
 class RunSettings(Table, frozen=True):
     """Everything that an operator chooses for one run."""
 
@@ -147,6 +166,10 @@ class RunSettings(Table, frozen=True):
     """Unused. Release 0.4.0 stored it, always as False."""
     has_first_run_order: bool = False
     """Set by the leader if `seed` determines the sample order only because it knows of no earlier run."""
+    client_version: int = 5
+    """The protocol version that every client of the run must speak. The leader sets it."""
+    package: TaskPackage | None = None
+    """Set by `gpsl run start --task-dir`."""
 
     def disable_trial(self) -> "RunSettings":
         """Return the settings of the run that replaces this one if it is abandoned, with another order."""

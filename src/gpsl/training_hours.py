@@ -1,6 +1,7 @@
-"""The weekly hours in which a run trains, such as `Mon-Fri 19:00-06:30, Sat-Sun 00:00-24:00`."""
+"""The weekly hours of a run or a client, such as `Mon-Fri 19:00-06:30, Sat-Sun 00:00-24:00`."""
 
 import re
+from collections.abc import Sequence
 from datetime import datetime, time, timedelta
 from typing import NamedTuple
 from zoneinfo import ZoneInfo, ZoneInfoNotFoundError
@@ -22,14 +23,14 @@ class _Range(NamedTuple):
 
 
 class TrainingHours:
-    def __init__(self, text: str, time_zone: str) -> None:
-        """An empty `text` means all hours."""
-        self._ranges = [_parse_range(part.strip()) for part in text.split(",")] if text else []
+    def __init__(self, text: str, time_zone: str, table: str = "cluster.") -> None:
+        """An empty `text` means all hours. `table` precedes the names of the settings in an error."""
+        self._ranges = [_parse_range(part.strip(), table) for part in text.split(",")] if text else []
         try:
             self._zone = ZoneInfo(time_zone) if text else None
         except (ZoneInfoNotFoundError, ValueError, OSError) as error:
             raise ConfigurationError(
-                f"cluster.training_hours needs a cluster.time_zone such as 'Europe/Berlin' or 'UTC', "
+                f"{table}training_hours needs a {table}time_zone such as 'Europe/Berlin' or 'UTC', "
                 f"not {time_zone!r}"
             ) from error
 
@@ -53,11 +54,23 @@ class TrainingHours:
         return start.replace(fold=local_time.fold)
 
 
-def _parse_range(text: str) -> _Range:
+def have_overlap(all_hours: Sequence[TrainingHours], now: float) -> bool:
+    """Return whether some time in the 8 days after the Unix time `now` is within each of `all_hours`."""
+    end = now + timedelta(days=8).total_seconds()
+    while now < end:
+        if not (
+            starts := [start.timestamp() for hours in all_hours if (start := hours.find_next_start(now))]
+        ):
+            return True
+        now = max(now + 1, *starts)
+    return False
+
+
+def _parse_range(text: str, table: str) -> _Range:
     match = _RANGE.fullmatch(text)
     if match is None or (start := _parse_time(match[3])) == (end := _parse_time(match[4])):
         raise ConfigurationError(
-            f"cluster.training_hours: {text!r} must have the form '19:00-06:30', 'Sat 00:00-24:00' or "
+            f"{table}training_hours: {text!r} must have the form '19:00-06:30', 'Sat 00:00-24:00' or "
             "'Mon-Fri 19:00-06:30', with two different times"
         )
     first_day, last_day = (

@@ -50,6 +50,14 @@ def run_gpsl(*arguments, exit_code=0):
     return result
 
 
+def run_gpsl_process(*arguments, exit_code=0):
+    """Like `run_gpsl`, in a new process."""
+    command = [sys.executable, "-m", "gpsl", *map(str, arguments)]
+    result = subprocess.run(command, capture_output=True, text=True, cwd=REPOSITORY_ROOT, timeout=TIMEOUT_S)
+    assert exit_code in (result.returncode, None), result.stdout + result.stderr
+    return CommandResult(result.stdout, result.stderr)
+
+
 def wait_until(condition):
     """Return the first true result of `condition`."""
     deadline = time.monotonic() + TIMEOUT_S
@@ -105,6 +113,9 @@ class Deployment(contextlib.ExitStack):
         with mock.patch.dict(os.environ, GPSL_BUNDLE=str(self.bundles / "operator")):
             return run_gpsl(*arguments, exit_code=exit_code)
 
+    def run_operator_process(self, *arguments):
+        return run_gpsl_process(*arguments, "--bundle", self.bundles / "operator")
+
     def get_status(self):
         return json.loads(self.run_operator("status", "--json", exit_code=None).stdout)
 
@@ -145,6 +156,10 @@ class Deployment(contextlib.ExitStack):
             *("--bundle", self.bundles / "clients" / name, "--data-dir", self.get_data_directory(name)),
             *options,
         )
+
+    def kill_node(self, node):
+        os.killpg(self.processes[node].pid, signal.SIGKILL)
+        self.processes[node].wait()
 
     def terminate_nodes(self, *nodes):
         """Send SIGTERM to each main process, which must exit with 0 and leave no process in its group."""

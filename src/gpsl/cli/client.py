@@ -11,6 +11,7 @@ from gpsl.errors import ConfigurationError, GpslError
 
 if TYPE_CHECKING:
     from gpsl.client.check import DatasetScan
+    from gpsl.client.policy import ClientPolicy
     from gpsl.deployment.bundle import Bundle
     from gpsl.settings import RunSettings
 
@@ -27,7 +28,7 @@ def run_client(
     device: Annotated[str, typer.Option(help="The PyTorch device of the client-side layers.")] = "cpu",
     task: Annotated[
         str | None,
-        typer.Option(metavar="MODULE:CLASS", help="The only Task to run. Default: the bundle's."),
+        typer.Option(metavar="MODULE:CLASS", help="The only installed Task to run. Default: the bundle's."),
     ] = None,
     records_dir: Annotated[
         Path | None, typer.Option(metavar="DIR", help="Holds the audit records. Default: STATE_DIR/records.")
@@ -40,6 +41,12 @@ def run_client(
             max=1e6,
             metavar="MBIT_PER_S",
             help="Cap the upload, and the download.",
+        ),
+    ] = None,
+    policy_path: Annotated[
+        Path | None,
+        typer.Option(
+            "--policy", metavar="FILE", help="The clinic's rules in TOML, which no run can override."
         ),
     ] = None,
     check: Annotated[
@@ -64,6 +71,7 @@ def run_client(
         context.fail("Missing option '--state-dir'.")
     if not (check or leave):
         exit_on_signals()
+    from gpsl.client.policy import load_policy
     from gpsl.client.restart import resume_after_restart
     from gpsl.deployment.bundle import load_bundle
 
@@ -71,10 +79,11 @@ def run_client(
     restart_state = resume_after_restart()
     environment = dict(os.environ)
     bundle = load_bundle(bundle_dir, "client")
+    policy = load_policy(policy_path)
     if data_dir and not (leave or restart_state or data_dir.is_dir()):
         raise ConfigurationError(f"--data-dir {data_dir} is not a directory")
     if check:
-        _check_client(bundle, _load_check_settings(bundle, config, task), data_dir, device)
+        check_client(bundle, _load_check_settings(bundle, config, task), data_dir, device, policy)
         return
 
     from gpsl.client.connection.runner import ClientConfig
@@ -95,10 +104,11 @@ def run_client(
         state_dir,
         records_dir or state_dir / RECORDS_DIRECTORY_NAME,
         max_mbit_per_s=max_mbit_per_s,
+        policy=policy,
     )
     configure_logging("client")
     directory = WorkingDirectory()
-    if restart_state is None:
+    if restart_state is None and policy.task_source == "local":
         with directory:
             import_task_class(client_config.task_name)
     process = ProcessContext(select_device(device), directory, environment, restart_state)
@@ -121,7 +131,9 @@ def _load_check_settings(bundle: "Bundle", config: Path | None, task: str | None
     return replace(settings, training=replace(settings.training, task=task or settings.training.task))
 
 
-def _check_client(bundle: "Bundle", settings: "RunSettings", data_dir: Path | None, device: str) -> None:
+def check_client(
+    bundle: "Bundle", settings: "RunSettings", data_dir: Path | None, device: str, policy: "ClientPolicy"
+) -> None:
     from gpsl.client.check import DatasetScan, check_connections
     from gpsl.client.datasets.dataset_source import DatasetSource
     from gpsl.client.passes.engine import ClientEngine
@@ -139,7 +151,7 @@ def _check_client(bundle: "Bundle", settings: "RunSettings", data_dir: Path | No
     if failure_count := sum(not result.is_authenticated for result in results):
         problems.append(f"no TLS connection to {failure_count} of {len(results)} replicas")
 
-    engine = ClientEngine(settings, select_device(device))
+    engine = ClientEngine(settings, select_device(device), policy=policy)
     client_index = next((result.admission.client_index for result in results if result.admission), None)
     if client_index is None:
         print_lines(

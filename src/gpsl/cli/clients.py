@@ -162,10 +162,13 @@ def list_clients(
             "yes" if client.is_connected else "no",
             *(f"{count:,}" for count in (client.sample_count, client.used_samples, client.dropped_samples)),
             f"{client.certificate_expires_at:%Y-%m-%d}" if client.certificate_expires_at else "-",
+            client.release or "-",
+            client.task_digest or "-",
         ]
         for client in clients
     ]
-    print_lines(*format_table([["NAME", "STATE", "SESSION", "SAMPLES", "USED", "DROPPED", "EXPIRES"], *rows]))
+    header = ["NAME", "STATE", "SESSION", "SAMPLES", "USED", "DROPPED", "EXPIRES", "RELEASE", "TASK"]
+    print_lines(*format_table([header, *rows]))
 
 
 def fetch_clients(operator: "Operator") -> "dict[str, ClientStatus]":

@@ -16,6 +16,7 @@ from gpsl.logs import escape_text
 if TYPE_CHECKING:
     from gpsl.consensus.replica_set import ReplicaSet
     from gpsl.deployment.operator import Operator
+    from gpsl.ledger.state import PastRun
     from gpsl.protocol.operator_messages import OperatorReply, OperatorRequest
 
 R = TypeVar("R", bound="OperatorReply")
@@ -92,3 +93,13 @@ def format_table(rows: Sequence[Sequence[str]]) -> list[str]:
     cells = [[escape_text(cell) for cell in row] for row in rows]
     widths = [max(map(cell_len, column)) for column in zip(*cells, strict=True)]
     return ["  ".join(map(set_cell_size, row, widths)).rstrip() for row in cells]
+
+
+def select_run(runs: "list[PastRun]", prefix: str) -> "PastRun":
+    if not runs:
+        raise GpslError("the cluster has no run; `gpsl run start` starts one")
+    matches = [run for run in runs if run.run_id.hex().startswith(prefix.lower())] if prefix else runs[-1:]
+    if len(matches) != 1:
+        run_ids = ", ".join(run.run_id.hex() for run in runs)
+        raise GpslError(f"--run {prefix} matches {len(matches)} runs; the runs are, oldest first: {run_ids}")
+    return matches[0]

@@ -28,6 +28,10 @@ def run_coordinator(
     metrics: Annotated[
         str | None, typer.Option(metavar="HOST:PORT", help="Serve Prometheus metrics over plain HTTP.")
     ] = None,
+    uses_local_task: Annotated[
+        bool,
+        typer.Option("--local-task", help="Import every Task from this host, and never a run's package."),
+    ] = False,
     is_new_ledger: Annotated[
         bool,
         typer.Option(
@@ -56,6 +60,7 @@ def run_coordinator(
     configure_logging("coordinator")
     raise_descriptor_limit()
     config = ReplicaConfig(str(bundle), str(state_dir), device, listen_host, gateways, metrics_address)
+    config.uses_local_task = uses_local_task
     run_event_loop(serve_replica(config))
 
 

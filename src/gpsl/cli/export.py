@@ -14,8 +14,10 @@ from gpsl.cli.common import (
     load_operator,
     print_lines,
     resolve_output_file,
+    select_run,
 )
 from gpsl.cli.metrics import fetch_evaluations
+from gpsl.cli.run_package import fetch_signed_archive, install_temporarily
 from gpsl.errors import ConfigurationError, GpslError, TaskError
 
 if TYPE_CHECKING:
@@ -43,6 +45,9 @@ def run_export(
     allows_changed_task: Annotated[
         bool, typer.Option("--allow-changed-task", help="Use a Task with other code than that of the step.")
     ] = False,
+    uses_local_task: Annotated[
+        bool, typer.Option("--local-task", help="Import the Task from this host, not from the run's package.")
+    ] = False,
 ) -> None:
     """Write committed weights, under the keys that the Task's export_state_dict returns."""
     from gpsl.processes import run_event_loop
@@ -54,7 +59,27 @@ def run_export(
             raise ConfigurationError("--best excludes --step")
         run_prefix, step = _find_best_step(operator, run_prefix, best_metric)
     run, checkpoint, state = run_event_loop(fetch_state(operator, run_prefix, step))
+    with contextlib.ExitStack() as stack:
+        if run.settings.package and not (is_prefixed or uses_local_task):
+            archive = fetch_signed_archive(operator, run.settings, bundle)
+            stack.enter_context(install_temporarily(archive, run.settings))
+        try:
+            _write_weights(run, checkpoint, state, target, is_prefixed, allows_changed_task)
+        except OSError as error:
+            raise GpslError(f"cannot write --output {output}: {error.strerror}") from error
+    print_lines(f"Wrote step {checkpoint.step:,} of run {run.run_id.hex()} to {output}")
+    if run.abandonment:
+        print_lines(f"Warning: {run.abandonment}", to_stderr=True)
 
+
+def _write_weights(
+    run: "PastRun",
+    checkpoint: "Checkpoint",
+    state: memoryview,
+    target: Path,
+    is_prefixed: bool,
+    allows_changed_task: bool,
+) -> None:
     from gpsl.model.export import export_weights
     from gpsl.model.loading import load_task
 
@@ -64,13 +89,7 @@ def run_export(
         raise TaskError(f"{error}; --prefixed exports without the Task") from error
     if task and not allows_changed_task:
         _check_task_code(run.settings.training.task, state, checkpoint.step)
-    try:
-        export_weights(state, checkpoint.step, target, task, checkpoint.is_exact)
-    except OSError as error:
-        raise GpslError(f"cannot write --output {output}: {error.strerror}") from error
-    print_lines(f"Wrote step {checkpoint.step:,} of run {run.run_id.hex()} to {output}")
-    if run.abandonment:
-        print_lines(f"Warning: {run.abandonment}", to_stderr=True)
+    export_weights(state, checkpoint.step, target, task, checkpoint.is_exact)
 
 
 def _check_task_code(task_name: str, state: memoryview, step: int) -> None:
@@ -93,7 +112,7 @@ async def fetch_state(
     from gpsl.deployment.operator import RequestFailedError
     from gpsl.protocol import operator_messages as api
 
-    run = _select_run((await operator.call_leader(api.ListRuns(), api.RunList)).runs, run_prefix)
+    run = select_run((await operator.call_leader(api.ListRuns(), api.RunList)).runs, run_prefix)
     checkpoint = _select_checkpoint(run, step)
     if step is None:
         with contextlib.suppress(RequestFailedError):  # It is a past run, or the leader's copy is corrupt.
@@ -114,7 +133,7 @@ def _find_best_step(operator: "Operator", run_prefix: str, metric: str) -> tuple
     from gpsl.protocol import operator_messages as api
 
     goal = MetricGoal.parse(metric)
-    run = _select_run(call_leader(operator, api.ListRuns(), api.RunList).runs, run_prefix)
+    run = select_run(call_leader(operator, api.ListRuns(), api.RunList).runs, run_prefix)
     kept_steps = {checkpoint.step for checkpoint in run.checkpoints}
     evaluations = {e.step: e for e in fetch_evaluations(operator, run.run_id, is_single_code=True)}
     candidates = [e for _, e in sorted(evaluations.items()) if goal.get_score(e) is not None]
@@ -173,16 +192,6 @@ def _find_best_step(operator: "Operator", run_prefix: str, metric: str) -> tuple
             to_stderr=True,
         )
     return run.run_id.hex(), best.step
-
-
-def _select_run(runs: "list[PastRun]", prefix: str) -> "PastRun":
-    if not runs:
-        raise GpslError("the cluster has no run; `gpsl run start` starts one")
-    matches = [run for run in runs if run.run_id.hex().startswith(prefix.lower())] if prefix else runs[-1:]
-    if len(matches) != 1:
-        run_ids = ", ".join(run.run_id.hex() for run in runs)
-        raise GpslError(f"--run {prefix} matches {len(matches)} runs; the runs are, oldest first: {run_ids}")
-    return matches[0]
 
 
 def _select_checkpoint(run: "PastRun", step: int | None) -> "Checkpoint":

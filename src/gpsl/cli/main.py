@@ -9,7 +9,7 @@ from typing import Annotated, Any
 
 import typer
 
-from gpsl.cli import clients, coordinator, replicas, run
+from gpsl.cli import clients, coordinator, package, replicas, run
 from gpsl.cli.audit import run_audit, write_report
 from gpsl.cli.client import run_client
 from gpsl.cli.common import print_lines
@@ -40,6 +40,7 @@ app.command("reissue")(run_reissue)
 app.add_typer(coordinator.app, name="coordinator")
 app.add_typer(replicas.app, name="replicas")
 app.command("client")(run_client)
+app.add_typer(package.app, name="package")
 app.add_typer(clients.app, name="clients")
 app.add_typer(run.app, name="run")
 app.command("status")(run_status)
@@ -67,10 +68,16 @@ _TASK_COMMANDS = (
     run_client,
     run_export,
     run.start_run,
+    package.check_package,
     coordinator.run_coordinator,
 )
 """These import the Task, or start a process that does."""
-for _entry in (*app.registered_commands, *run.app.registered_commands, coordinator.app.registered_callback):
+for _entry in (
+    *app.registered_commands,
+    *run.app.registered_commands,
+    *package.app.registered_commands,
+    coordinator.app.registered_callback,
+):
     if _entry and _entry.callback and _entry.callback in _TASK_COMMANDS:
         _entry.callback = _pin_paths(_entry.callback)
 

@@ -19,6 +19,7 @@ from gpsl.cli.common import (
     print_lines,
 )
 from gpsl.cli.metrics import show_metrics
+from gpsl.cli.run_package import install_temporarily, measure_row, pack_task, sign_task, write_task_files
 from gpsl.cli.status import (
     describe_loss,
     format_delay,
@@ -59,6 +60,18 @@ def start_run(
     initial_weights: Annotated[
         Path | None, typer.Option(metavar="FILE", help="A safetensors file with the weights of both halves.")
     ] = None,
+    task_dir: Annotated[
+        Path | None,
+        typer.Option(
+            metavar="DIR", help="Sign the Task's code and files in DIR, and deliver them to all hosts."
+        ),
+    ] = None,
+    example_data: Annotated[
+        Path | None,
+        typer.Option(
+            metavar="DIR", help="A `client.data_dir` with which the package declares what a sample sends."
+        ),
+    ] = None,
     pause_step: PauseStepOption = None,
     check: Annotated[bool, typer.Option(help="Build the Task's models on this host first.")] = True,
     wait: Annotated[bool, typer.Option("--wait", help="Continue as `gpsl run wait`.")] = False,
@@ -68,15 +81,24 @@ def start_run(
     from gpsl.deployment.bundle import load_bundle
     from gpsl.protocol import operator_messages as api
 
+    if example_data and not task_dir:
+        raise ConfigurationError("--example-data applies to --task-dir only")
     operator = load_operator(bundle, timeout_s)
     settings = _load_settings(cluster_path, overrides or [], load_bundle(bundle, "operator"), operator)
     weights = _read_initial_weights(initial_weights) if initial_weights else None
-    if check:
-        _check_task(settings, weights, initial_weights)
+    archive = pack_task(task_dir, settings) if task_dir else None
+    with install_temporarily(archive, settings) if archive else contextlib.nullcontext():
+        if check:
+            _check_task(settings, weights, initial_weights)
+        if archive:
+            settings = sign_task(
+                settings, archive, measure_row(settings, example_data) if example_data else None, bundle
+            )
     _wait_for_final_evaluation(operator)
     run_id = os.urandom(16)
     content = None if weights is None else memoryview(weights)
     request = api.StartRun(run_id, settings, content, pause_step, (bundle / RUN_MARKER_FILE_NAME).exists())
+    request.archive = memoryview(archive) if archive else None
     call_leader(operator, request, api.Done)
     with contextlib.suppress(OSError):  # Without the file, the clients refuse a repeated sample order.
         (bundle / RUN_MARKER_FILE_NAME).touch(0o600)
@@ -84,6 +106,7 @@ def start_run(
     for run in call_leader(operator, api.ListRuns(), api.RunList).runs:
         if run.run_id == run_id:
             print_lines(_format_order_seed(run.settings.training.get_order_seed()))
+            _report_outdated_clients(operator, run.settings.client_version)
     if wait:
         _wait_for_run(operator, run_id.hex(), pause_step)
 
@@ -193,7 +216,51 @@ def stop_run(bundle: OperatorBundleOption, timeout_s: TimeoutOption = DEFAULT_TI
     print_lines("The run has ended.")
 
 
+@app.command("sign-task")
+def renew_signature(
+    cluster_path: Annotated[Path, typer.Argument(metavar="CLUSTER.toml")],
+    task_dir: Annotated[Path, typer.Option(metavar="DIR", help="The files with which the run was started.")],
+    bundle: OperatorBundleOption,
+    overrides: OverridesOption = None,
+    timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S,
+) -> None:
+    """Sign the current run's Task package again, after `gpsl reissue` has replaced the CA."""
+    from gpsl.deployment.cluster_file import load_cluster_file
+    from gpsl.deployment.packages.signing import compute_package_id
+    from gpsl.protocol import operator_messages as api
+
+    operator = load_operator(bundle, timeout_s)
+    runs = call_leader(operator, api.ListRuns(), api.RunList).runs
+    if not (runs and (stored_package := runs[-1].settings.package)):
+        raise GpslError("the cluster has no current run with a Task package")
+    settings = load_cluster_file(cluster_path, overrides or []).get_run_settings()
+    settings = sign_task(settings, pack_task(task_dir, settings), stored_package.row, bundle)
+    if settings.package is None or compute_package_id(settings) != compute_package_id(runs[-1].settings):
+        raise GpslError(
+            "--task-dir, training.task or the [task] table differs from the run's package; "
+            "`gpsl run files` writes the run's files"
+        )
+    call_leader(operator, api.SignPackage(settings.package, run_id=runs[-1].run_id.hex()), api.Done)
+    print_lines("The run has the new signature. If it is paused, `gpsl run resume` continues it.")
+
+
 app.command("metrics")(show_metrics)
+app.command("files")(write_task_files)
+
+
+def _report_outdated_clients(operator: "Operator", client_version: int) -> None:
+    from gpsl.protocol import operator_messages as api
+
+    if names := [
+        f"{client.name} (gpsl {client.release})"
+        for client in call_leader(operator, api.ListClients(), api.ClientList).clients
+        if (client.protocol_version or client_version) < client_version and client.state != "revoked"
+    ]:
+        print_lines(
+            f"warning: the run needs protocol version {client_version}, so these clients are absent until "
+            f"they upgrade gpsl: {', '.join(names)}",
+            to_stderr=True,
+        )
 
 
 def _load_settings(path: Path, overrides: list[str], bundle: "Bundle", operator: "Operator") -> "RunSettings":

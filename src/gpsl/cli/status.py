@@ -97,6 +97,8 @@ def format_status(
         yield f"No leader: nothing commits. The following state of replica {newest.replica_id} may be stale."
     sessions = f", {newest.leader.connected_clients:,} with a session" if newest.leader else ""
     yield f"Clients: {newest.registered_clients:,} in the roster{sessions}"
+    if newest.leader and (releases := newest.leader.client_releases):
+        yield "Client releases: " + ", ".join(f"{name} ({releases[name]:,})" for name in sorted(releases))
     if newest.run is None:
         yield "Run: none"
         return

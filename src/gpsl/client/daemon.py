@@ -5,6 +5,7 @@ run has other code than it has served, and to repeat a failed import. So nothing
 """
 
 import asyncio
+import dataclasses
 import logging
 import os
 import signal
@@ -17,9 +18,11 @@ import torch
 
 from gpsl.client.connection.protocol import ClientProtocol, Worker
 from gpsl.client.connection.runner import ClientConfig, ClientRunner, ComputeResources, Dialer
+from gpsl.client.package_store import PackageStore
 from gpsl.client.records import read_client_names
 from gpsl.client.restart import STOP_SIGNALS, RestartState, restart_process
 from gpsl.client.task_scope import call_task_code
+from gpsl.deployment.packages.signing import compute_package_id
 from gpsl.errors import ConfigurationError, GpslError, TaskError
 from gpsl.heap import retain_freed_memory
 from gpsl.model.loading import import_task_class
@@ -27,9 +30,11 @@ from gpsl.model.task_modules import TASK_MODULES
 from gpsl.processes import exit_with_parent
 from gpsl.protocol import client_messages as wire
 from gpsl.release import RELEASE
+from gpsl.settings import RunSettings
 from gpsl.storage.files import create_directory, lock_directory
 from gpsl.transport.bandwidth import BandwidthLimiter
 from gpsl.transport.dialing import Connector
+from gpsl.transport.signatures import Signer
 from gpsl.working_directory import WorkingDirectory, get_start_directory
 
 logger = logging.getLogger(__name__)
@@ -96,15 +101,37 @@ class _SingleRunRunner(_LoggingRunner):
     """Stops, and sets `needs_restart`, at an announcement that needs a new import of the Task."""
 
     def __init__(self, config: ClientConfig, process: ProcessContext, dialer: Dialer) -> None:
-        resources = ComputeResources(process.device, has_own_host=True)
+        resources = ComputeResources(process.device, has_own_host=True, policy=config.policy)
         resources.directory, state = process.directory, process.restart_state
-        super().__init__(config, resources, dialer, process_id=state.session_process_id if state else None)
+        self._packages = None
+        if config.policy.task_source != "local":
+            authority = Signer(config.credentials).authority
+            self._packages = PackageStore(config.state_directory, authority, config.policy)
+        process_id = state.session_process_id if state else None
+        super().__init__(config, resources, dialer, process_id=process_id, packages=self._packages)
         self.needs_restart = asyncio.Event()
         self._run_id: bytes | None = None
         self._served_digest: str | None = None
         self._import_error: TaskError | None = None
+        self._package_id: str | None = None
+        """Set once `_install_task` has succeeded. It is empty for a run without a package."""
+        if self._packages is None:
+            self._import_task()
+
+    def _install_task(self, packages: PackageStore, settings: RunSettings) -> None:
+        """Import the run's package, or the installed Task if the run has none."""
+        packages.install_task(settings)
+        self._package_id = compute_package_id(settings)
+        if self._package_id:
+            logger.info("importing task %s from package %s", settings.training.task, self._package_id)
+            self._resources.directory = WorkingDirectory(str(packages.task_directory))
+            self._config = dataclasses.replace(self._config, task_name=settings.training.task)
+        self._import_task()
+
+    def _import_task(self) -> None:
         try:
-            call_task_code(resources.directory, lambda: import_task_class(config.task_name))
+            call_task_code(self._resources.directory, lambda: import_task_class(self._config.task_name))
+            self._task_digest = TASK_MODULES.get_code(self._config.task_name).digest
         except TaskError as error:
             self._import_error = error
         self._import_retry_at = time.monotonic() + IMPORT_RETRY_INTERVAL_S
@@ -117,6 +144,8 @@ class _SingleRunRunner(_LoggingRunner):
             self.stop()
             self.needs_restart.set()
             raise GpslError("the client restarts")
+        if self._packages and self._package_id is None:
+            self._install_task(self._packages, announcement.settings)
         self._run_id = announcement.run_id
         if self._import_error:
             raise self._import_error
@@ -150,6 +179,8 @@ class _SingleRunRunner(_LoggingRunner):
     def _find_restart_reason(self, announcement: wire.Announcement) -> str:
         if self._run_id not in (None, announcement.run_id):
             return f"run {announcement.run_id.hex()} has started"
+        if self._package_id not in (None, compute_package_id(announcement.settings)):
+            return "the run has another Task package"
         if self._import_error:
             return "the import of the Task has failed" if time.monotonic() >= self._import_retry_at else ""
         if announcement.task_digest != self._served_digest and TASK_MODULES.has_changed_files():
@@ -266,7 +297,8 @@ def _lock_state_directory(config: ClientConfig, process: ProcessContext, stack: 
 
 
 def _start_runner(config: ClientConfig, process: ProcessContext, stack: ExitStack) -> _SingleRunRunner:
-    limiter = BandwidthLimiter(config.max_mbit_per_s) if config.max_mbit_per_s else None
+    max_mbit_per_s = min(filter(None, (config.max_mbit_per_s, config.policy.max_mbit_per_s)), default=None)
+    limiter = BandwidthLimiter(max_mbit_per_s) if max_mbit_per_s else None
     connector = Connector(uses_proxy=True, limiter=limiter)
     for address in config.replicas.get_client_addresses().values():
         connector.select_proxy(address)  # An invalid setting ends the client before it dials.

@@ -271,6 +271,9 @@ class Operator:
 
 
 def _send_request(connection: Connection, request: api.OperatorRequest) -> None:
+    if isinstance(request, api.StartRun) and (archive := request.archive) is not None:
+        connection.send_lazily(api.split_content(archive, api.ArchiveEnd), len(archive))
+        request = msgspec.structs.replace(request, archive=None)
     if isinstance(request, api.StartRun) and (weights := request.initial_weights) is not None:
         parts = api.split_content(
             weights, lambda last: msgspec.structs.replace(request, initial_weights=last)

@@ -66,6 +66,11 @@ class Layout(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
     def __str__(self) -> str:
         return f"activations {self.activation} and labels {self.label}"
 
+    @property
+    def value_count(self) -> int:
+        """The number of activation and label values of one sample."""
+        return math.prod(self.activation.shape) + math.prod(self.label.shape)
+
     def list_validation_labels(self) -> list[RowType]:
         """Return the training labels' type, and for soft labels the types of their class indices."""
         shape, labels = self.label.shape, [self.label]

@@ -15,6 +15,7 @@ from gpsl.consensus.replica_set import ReplicaSet
 from gpsl.ledger.commands import Allocation, Withdrawal
 from gpsl.ledger.layout import Layout
 from gpsl.protocol.fixed_point import GradientFormat
+from gpsl.protocol.package_messages import PackagePart, PackageRequest
 from gpsl.protocol.signed_revocations import SignedRevocations
 from gpsl.protocol.versions import MIN_PROTOCOL_VERSION, PROTOCOL_VERSION, convert_known_values
 from gpsl.release import FIRST_RELEASE, RELEASE
@@ -101,6 +102,11 @@ class Hello(Message, tag="Hello"):
     """Those that the sender has stored. With None, it gets no `RevocationUpdate`."""
     min_protocol_version: int | None = None
     """The lowest version that the sender speaks. None means `protocol_version`."""
+    task_digest: Annotated[str, Meta(max_length=64)] | None = None
+    """That of the imported Task code, or "" without any. None unless this is a client's main connection."""
+    training_hours: Annotated[str, Meta(max_length=1000)] = ""
+    """Those of the client's policy. Outside them it opens no session."""
+    time_zone: Annotated[str, Meta(max_length=100)] = ""
 
     def supports_version(self, version: int) -> bool:
         return (self.min_protocol_version or self.protocol_version) <= version <= self.protocol_version
@@ -298,6 +304,7 @@ class Problem(Message, tag="Problem"):
     detail: Detail
     is_outage: bool = False
     """Whether the cause is its host or its data, whose recovery the client checks before it returns."""
+    code: ErrorCode = ""
 
 
 # From the gateway.
@@ -528,6 +535,7 @@ ClientMessage = (
     | Pong
     | UploadOffer
     | CancelUploads
+    | PackageRequest
     | WindowReply
     | RowReply
     | ClientEvent
@@ -554,6 +562,7 @@ GatewayMessage = (
     | Ping
     | UploadGrant
     | ChainUpdate
+    | PackagePart
     | ForwardRequest
     | RowRequest
     | GradientRows

@@ -3,3 +3,7 @@
 SECOND_PROCESS = "second_process"
 PEER_TOO_OLD = "peer_too_old"
 PEER_TOO_NEW = "peer_too_new"
+CORRUPT_PACKAGE = "corrupt_package"
+NON_FINITE_GRADIENT = "non_finite_gradient"
+PASS_MISMATCH = "pass_mismatch"
+SAMPLE_LIST_CHANGED = "sample_list_changed"

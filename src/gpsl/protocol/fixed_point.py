@@ -20,8 +20,9 @@ import msgspec
 import numpy as np
 import numpy.typing as npt
 
-from gpsl.errors import NON_FINITE_GRADIENT, GpslError
+from gpsl.errors import GpslError
 from gpsl.ledger.layout import Layout
+from gpsl.protocol import error_codes
 from gpsl.protocol.checksum import compute_checksum, split_bytes
 from gpsl.sampling.draws import Array
 
@@ -104,6 +105,10 @@ class InvalidGradientError(GpslError):
     """A client's weight gradient has the wrong size or is not finite. The leader may see the message."""
 
 
+class NonFiniteGradientError(InvalidGradientError):
+    code = error_codes.NON_FINITE_GRADIENT
+
+
 def encode_gradient(gradient: memoryview, gradient_format: GradientFormat) -> Array:
     """Return the words of a float32 `gradient`. Raise `InvalidGradientError` if it is not finite."""
     values, modulus = np.frombuffer(gradient, np.float32), 2.0 ** (8 * gradient_format.word_bytes)
@@ -120,7 +125,9 @@ def encode_gradient(gradient: memoryview, gradient_format: GradientFormat) -> Ar
     )
     for index, (magnitude, unit) in enumerate(zip(magnitudes, gradient_format.units, strict=True)):
         if not math.isfinite(magnitude):
-            raise InvalidGradientError(NON_FINITE_GRADIENT)
+            raise NonFiniteGradientError(
+                "its weight gradients contain NaN or infinity (if training diverges, lower the rate)"
+            )
         tensor = scaled[tensors[index]]
         if not magnitude and is_unused_marker(tensor[0]):
             continue

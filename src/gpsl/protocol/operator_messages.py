@@ -24,6 +24,7 @@ from gpsl.settings import (
     PositiveInt,
     RunSettings,
     SettingValue,
+    TaskPackage,
     WindowSchedule,
 )
 from gpsl.transport.framing import Message, UnknownMessage
@@ -131,6 +132,8 @@ class LeaderStatus(msgspec.Struct):
     resumes_at: datetime | None = None
     """Set outside the run's training hours."""
     speed: Speed | None = None
+    client_releases: dict[str, int] = {}
+    """The number of clients with each gpsl release, of those that have connected to this replica."""
 
 
 class ReplicaStatus(Message, tag="ReplicaStatus"):
@@ -168,6 +171,12 @@ class ClientStatus(msgspec.Struct):
     waited_s: float = 0.0
     uploaded_bytes: int = 0
     downloaded_bytes: int = 0
+    release: str = ""
+    """The gpsl release of its last connection to the leader; empty if it has had none."""
+    protocol_version: int | None = None
+    """The highest version that this release speaks."""
+    task_digest: str = ""
+    """That of the Task code which the client has imported."""
 
 
 # Requests that every replica answers.
@@ -225,6 +234,8 @@ class StartRun(Message, tag="StartRun"):
     pause_step: int | None = None
     has_earlier_run: bool = False
     """Whether the operator has started another run before, which the ledger lacks after a restore."""
+    archive: memoryview | None = None
+    """The content of `settings.package`. It travels ahead of this message, and ends with `ArchiveEnd`."""
 
 
 class RunRequest(Message, kw_only=True):
@@ -256,6 +267,12 @@ class ContinueRun(RunRequest, tag="ContinueRun"):
 class ChangeSettings(RunRequest, tag="ChangeSettings"):
     values: dict[str, SettingValue]
     """By key of the `[cluster]` table."""
+
+
+class SignPackage(RunRequest, tag="SignPackage"):
+    """Replaces the certificate and the signature of the run's package."""
+
+    package: TaskPackage
 
 
 class StopRun(RunRequest, tag="StopRun"):
@@ -323,7 +340,13 @@ class LedgerPage(Message, tag="LedgerPage"):
 
 
 class BlobPart(Message, tag="BlobPart"):
-    """A leading part of the next `Blob`, or of the `initial_weights` of the next `StartRun`."""
+    """A leading part of the next `Blob` or `ArchiveEnd`, or of the next `StartRun.initial_weights`."""
+
+    content: memoryview
+
+
+class ArchiveEnd(Message, tag="ArchiveEnd"):
+    """The last part of the `archive` of the next `StartRun`."""
 
     content: memoryview
 
@@ -342,6 +365,7 @@ ChangeRequest = (
     | ResumeRun
     | ContinueRun
     | ChangeSettings
+    | SignPackage
     | StopRun
     | RegisterClients
     | RevokeClient
@@ -353,7 +377,7 @@ ChangeRequest = (
 ReadRequest = ListClients | ListRuns | ReadLastState | ReadLedger | ReadBlob
 OperatorRequest = GetStatus | WaitForStep | OverrideRecovery | ChangeReplicas | ReadRequest | ChangeRequest
 OperatorReply = Done | Failed | NotLeader | ReplicaStatus | ClientList | RunList | LedgerPage | Blob
-FromOperator = Hello | Heartbeat | BlobPart | OperatorRequest | UnknownMessage
+FromOperator = Hello | Heartbeat | BlobPart | ArchiveEnd | OperatorRequest | UnknownMessage
 ToOperator = Heartbeat | Refusal | RevocationUpdate | BlobPart | OperatorReply | UnknownMessage
 
 

@@ -5,10 +5,9 @@ import functools
 import msgspec
 from cryptography import x509
 from cryptography.hazmat.primitives import serialization
-from cryptography.x509.oid import NameOID
 
 from gpsl.ledger.commands import Revocation
-from gpsl.transport.signatures import Signer, has_valid_signature, load_issued_certificate
+from gpsl.transport.signatures import Signer, find_signer
 
 MAX_SIGNED_REVOCATIONS = 2**14
 """This many fit in a `Hello`."""
@@ -40,13 +39,8 @@ class RevocationSigner(Signer):
 
 @functools.lru_cache(maxsize=64)
 def _find_signing_replica(signed: SignedRevocations, authority: x509.Certificate) -> int | None:
-    certificate = load_issued_certificate(signed.certificate, authority)
-    content = _encode_content(signed.revocations)
-    if not (certificate and has_valid_signature(content, signed.signature, certificate)):
-        return None
-    (role,) = certificate.subject.get_attributes_for_oid(NameOID.ORGANIZATIONAL_UNIT_NAME)
-    (name,) = certificate.subject.get_attributes_for_oid(NameOID.USER_ID)
-    return int(name.value) if role.value == "replica" else None
+    signer = find_signer(_encode_content(signed.revocations), signed.signature, signed.certificate, authority)
+    return int(signer.name) if signer and signer.role == "replica" else None
 
 
 def _encode_content(revocations: tuple[Revocation, ...]) -> bytes:

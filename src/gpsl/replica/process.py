@@ -45,6 +45,7 @@ from gpsl.replica.messages.gateway_messages import (
 )
 from gpsl.replica.messages.trainer_messages import (
     EndTrainingPass,
+    PackageConfig,
     Prepare,
     TrainerConfig,
     TrainerReply,
@@ -76,6 +77,7 @@ class ReplicaConfig(msgspec.Struct):
     metrics_address: tuple[str, int] | None = None
     addresses: list[ReplicaAddress] | None = None
     """A simulation's replacement for those in the bundle."""
+    uses_local_task: bool = False
 
 
 async def serve_replica(config: ReplicaConfig, parent_socket: socket.socket | None = None) -> None:
@@ -218,10 +220,17 @@ class _ReplicaProcess:
         return self._children["consensus"]
 
     def _start_trainer(self) -> None:
+        config = self._config
+        packages = PackageConfig(config.bundle_directory, str(Path(config.state_directory, "task")))
         self._trainer = self._start_child(
             "trainer",
             "gpsl.replica.trainer.process:serve_trainer",
-            TrainerConfig(self._config.device, str(self._files.consensus_directory), self._arena.descriptor),
+            TrainerConfig(
+                self._config.device,
+                str(self._files.consensus_directory),
+                self._arena.descriptor,
+                packages=None if config.uses_local_task else packages,
+            ),
             [self._arena.descriptor],
             TrainerReply,
             self._handle_trainer_reply,

@@ -3,7 +3,9 @@
 A small, recent blob is in a pack instead (see `packs`).
 """
 
+import contextlib
 import hashlib
+import os
 import re
 from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
@@ -136,3 +138,11 @@ def delete_blobs(file_system: FileSystem, digests: Sequence[bytes]) -> None:
 def read_blob(directory: Path, digest: bytes) -> bytes:
     """Return a verified blob of the replica in `directory`, which may be running, or raise `BlobError`."""
     return load_blob(LocalFileSystem(directory), digest)
+
+
+def read_blob_range(directory: Path, digest: bytes, offset: int, byte_count: int) -> bytes:
+    """Like `read_blob`, for a part. A blob with its own file is not verified, so the receiver must."""
+    with contextlib.suppress(OSError), (directory / get_blob_path(digest)).open("rb", 0) as file:
+        if len(content := os.pread(file.fileno(), byte_count, offset)) == byte_count:
+            return content
+    return read_blob(directory, digest)[offset : offset + byte_count]

@@ -1,11 +1,14 @@
 """Signatures with a bundle's key, for data that an untrusted host relays or stores."""
 
+from typing import cast
+
 from cryptography import x509
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.x509.oid import NameOID
 
-from gpsl.transport.tls import Credentials
+from gpsl.transport.tls import Credentials, Identity, Role
 
 _ALGORITHM = ec.ECDSA(hashes.SHA256())
 
@@ -40,3 +43,13 @@ def has_valid_signature(content: bytes, signature: bytes, certificate: x509.Cert
     except InvalidSignature:
         return False
     return True
+
+
+def find_signer(content: bytes, signature: bytes, der: bytes, authority: x509.Certificate) -> Identity | None:
+    """Return the subject of the certificate `der`, if `authority` issued it and it has signed `content`."""
+    certificate = load_issued_certificate(der, authority)
+    if not (certificate and has_valid_signature(content, signature, certificate)):
+        return None
+    (role,) = certificate.subject.get_attributes_for_oid(NameOID.ORGANIZATIONAL_UNIT_NAME)
+    (name,) = certificate.subject.get_attributes_for_oid(NameOID.USER_ID)
+    return Identity(cast(Role, role.value), str(name.value), certificate.serial_number)

@@ -14,7 +14,7 @@ from gpsl.replica.coordinator.core import Coordinator
 from gpsl.replica.coordinator.epoch.opener import PendingInitialization
 from gpsl.replica.coordinator.step.row_changes import RowChanges
 from gpsl.replica.messages import trainer_messages as trainer
-from gpsl.replica.messages.gateway_messages import FromOperator, ReplyToOperator, StartRunFromWeights
+from gpsl.replica.messages.gateway_messages import FromOperator, ReplyToOperator, StartRunWithBlobs
 from gpsl.schedule.memory import TensorSizes
 from gpsl.settings import PipelineSettings, RunSettings, TrainingSettings, WindowSchedule
 from gpsl.transport.shared_buffer import build_blob
@@ -229,9 +229,7 @@ def test_only_one_of_two_concurrent_additions_registers(name):
 
 def test_largest_seed_starts_a_run_from_initial_weights():
     replica, settings = Replica(), RunSettings(TrainingSettings(seed=2**53))
-    assert (
-        replica.send_request(StartRunFromWeights(b"id", settings, weights=build_blob([b"w"]))) == api.Done()
-    )
+    assert replica.send_request(StartRunWithBlobs(b"id", settings, weights=build_blob([b"w"]))) == api.Done()
     assert replica.state.run.settings.training.sample_order_seed > 2**53
 
 

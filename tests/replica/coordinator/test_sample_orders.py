@@ -6,7 +6,7 @@ import pytest
 
 from gpsl.protocol import operator_messages as api
 from gpsl.replica.coordinator.abandonment import plan_successor
-from gpsl.replica.messages.gateway_messages import StartRunFromWeights
+from gpsl.replica.messages.gateway_messages import StartRunWithBlobs
 from gpsl.settings import RunSettings, TrainingSettings
 from gpsl.transport.shared_buffer import build_blob
 from tests.replica.coordinator.test_operator_requests import Replica
@@ -24,7 +24,7 @@ def test_no_two_runs_of_a_cluster_share_a_default_order(seed):
         arguments = random.randbytes(16), RunSettings(TrainingSettings(seed=random.choice([1, 2, 2**53])))
         has_weights = random.random() < 0.5
         request = (
-            StartRunFromWeights(*arguments, weights=build_blob([b"w"]))
+            StartRunWithBlobs(*arguments, weights=build_blob([b"w"]))
             if has_weights
             else api.StartRun(*arguments)
         )

@@ -113,7 +113,11 @@ def test_other_protocol_version_is_refused_before_any_announcement(gateway, even
     (refusal,) = channel.messages
     assert refusal.detail.startswith(f"expected protocol version {wire.PROTOCOL_VERSION}")
     assert f"upgrade gpsl on {older_side}" in refusal.detail
-    assert (channel.state, events) == ("closed", [local.FromClient(0, wire.Problem(refusal.detail))])
+    software = local.ClientProfile(0, "0.1.0", wire.PROTOCOL_VERSION + offset, "")
+    assert (channel.state, events) == (
+        "closed",
+        [software, local.FromClient(0, wire.Problem(refusal.detail))],
+    )
 
 
 @pytest.mark.parametrize(

@@ -6,9 +6,13 @@ import itertools
 from collections import defaultdict
 from functools import partial
 
+from msgspec.structs import replace
+
 from gpsl.client.connection.protocol import ClientProtocol
+from gpsl.client.policy import PolicyError
 from gpsl.protocol import client_messages as wire
 from gpsl.protocol.masking import GradientMasker
+from gpsl.training_hours import TrainingHours
 from gpsl.transport.silence import SilenceTimer
 from gpsl.transport.tls import Identity
 from tests.simulations.cluster.keys import HashKeyAgreement
@@ -29,6 +33,7 @@ class Client:
         self.name = str(index)
         self.certificate = self.newest_certificate = (self.name, 1)
         self.sample_count = simulation.scenario.sample_counts[index]
+        self.training_hours = dict(enumerate(simulation.scenario.client_hours)).get(index, "")
         self.unreadable_indices = set()
         self.saved_sample_counts = set()
         self.chains = defaultdict(lambda: MemoryChain(self.check_writable))
@@ -94,7 +99,8 @@ class ClientProcess:
     def __init__(self, client):
         self._identity = Identity("client", *client.certificate)
         masker = GradientMasker(HashKeyAgreement(client, process_id := next(client.process_ids)))
-        self.protocol = ClientProtocol(client.name, self, masker, process_id)
+        self._packages = client.simulation.scenario.open_package_store(client)
+        self.protocol = ClientProtocol(client.name, self, masker, process_id, packages=self._packages)
         self.endpoints = {}
         self.paused_until = self.stalled_until = 0.0
         self.on_left = None
@@ -154,9 +160,13 @@ class ClientProcess:
 
     def open_worker(self, announcement):
         self._client.check_writable()
+        if self._packages:
+            self._packages.read_signed_archive(announcement.settings)
         return HashWorker(self._client, announcement)
 
     def report_failure(self, error):
+        if isinstance(error, PolicyError):
+            self._client.mark_disturbed()
         self._cluster.write_trace(f"client {self._client.name}", repr(error))
 
     def load_datasets(self, load_count, duration):
@@ -214,13 +224,19 @@ class ClientProcess:
         self._simulation.history.observe_connection(self._client.index, endpoint)
         endpoint.on_message = partial(self._handle_message, replica)
         endpoint.on_close = partial(self._handle_close, replica)
-        self.protocol.handle_connected(replica)
+        self.protocol.handle_connected(
+            replica,
+            replace(wire.HELLO, task_digest="", training_hours=hours, time_zone="UTC")
+            if (hours := self._client.training_hours)
+            else wire.HELLO,
+        )
 
     def _handle_message(self, replica, message):
         self._receive_times[replica] = self._scheduler.now
         if isinstance(message, wire.Admission):
             self._client.update_replicas(message.replicas)
         elif isinstance(message, wire.Announcement):
+            self._apply_hours()
             self._heartbeat_interval = wire.get_heartbeat_interval_s(
                 message.settings.cluster.departure_timeout_s
             )
@@ -236,7 +252,14 @@ class ClientProcess:
         self.protocol.handle_disconnected(replica)
         self._schedule_connection(replica)
 
+    def _apply_hours(self):
+        if hours := self._client.training_hours:
+            self.protocol.set_availability(
+                not TrainingHours(hours, "UTC").find_next_start(self._scheduler.now)
+            )
+
     def _handle_heartbeat_timer(self):
+        self._apply_hours()
         self.schedule(self._heartbeat_interval, self._handle_heartbeat_timer)
         for replica, endpoint in self.endpoints.items():
             if self._silence[replica].update_counter(endpoint.received_bytes) >= wire.SILENT_HEARTBEAT_LIMIT:

@@ -47,9 +47,11 @@ CERTIFICATE_EXPIRY = datetime(2100, 1, 1, tzinfo=UTC)
 
 def collect_weights(message):
     """Act as the gateway's `BlobTransfers`."""
-    if isinstance(message, api.StartRun) and message.initial_weights:
-        weights = build_blob([message.initial_weights])
-        return local.StartRunFromWeights(message.run_id, message.settings, weights=weights)
+    if isinstance(message, api.StartRun) and (message.initial_weights or message.archive):
+        weights, package = (
+            part and build_blob([part]) for part in (message.initial_weights, message.archive)
+        )
+        return local.StartRunWithBlobs(message.run_id, message.settings, weights=weights, package=package)
     return message
 
 
@@ -84,7 +86,13 @@ class GatewayProcess:
         self.commands = Stream(cluster, self.process, cluster.random.choice(max_delays))
         self.events = Stream(cluster, replica.process.coordinator, cluster.random.choice(max_delays))
         pacer = Pacer(replica.get_time, self.process.schedule) if replica.is_paced else None
-        self.gateway = Gateway(self._emit_event, replica.open_chain, replica.arena, pacer)
+        self.gateway = Gateway(
+            self._emit_event,
+            replica.open_chain,
+            replica.arena,
+            pacer,
+            read_blob_range=replica.read_blob_range,
+        )
         self._replica = replica
         self._index = index
         self._timer_interval = None
@@ -200,6 +208,9 @@ class ReplicaApplication:
     def send_to_gateway(self, gateway, command):
         receiver = self.gateways[gateway]
         receiver.commands.send(receiver.handle_command, copy_message(command, _command_decoder))
+
+    def read_blob_range(self, digest, offset, byte_count):
+        return self.read_blob(digest)[offset : offset + byte_count]
 
     def read_entries(self, first_index, last_index):
         return (entry for entry, _ in scan_log(self.process.node.file_system, first_index, last_index))

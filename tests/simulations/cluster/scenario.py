@@ -1,5 +1,6 @@
 """The population and the settings of one seed."""
 
+from collections.abc import Callable
 from dataclasses import dataclass, replace
 from random import Random
 
@@ -39,6 +40,11 @@ class Scenario:
     """How often the operator continues each run."""
     has_trials: bool = False
     """Whether each requested run without early stopping has a trial, however short it is."""
+    archive: bytes | None = None
+    """The content of each run's Task package."""
+    client_hours: tuple[str, ...] = ()
+    """The `training_hours` of the first clients, in UTC. The simulated clock starts at midnight."""
+    open_package_store: Callable = lambda client: None
 
     @property
     def max_total_fraction(self):

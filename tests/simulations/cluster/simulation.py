@@ -85,7 +85,9 @@ class Simulation:
     def _start_next_run(self):
         index, state = self.history.requested_run_count, self.scenario.initial_state
         weights = state and model.encode_values(*state)
-        self.operator.submit_request(api.StartRun(b"run %d" % index, self.scenario.runs[index], weights))
+        self.operator.submit_request(
+            api.StartRun(b"run %d" % index, self.scenario.runs[index], weights, archive=self.scenario.archive)
+        )
 
     def _request_status(self):
         self.cluster.scheduler.schedule(STATUS_INTERVAL, self._request_status)

@@ -2,7 +2,7 @@
 
 import pytest
 
-from gpsl.errors import PASS_MISMATCH, DataError
+from gpsl.client.passes.engine import PassMismatchError
 from gpsl.protocol import client_messages as wire
 from tests.simulations.cluster import model
 from tests.simulations.cluster.test_liveness import disable_logging  # noqa: F401
@@ -26,7 +26,7 @@ def test_backward_pass_on_other_inputs_is_repeated_with_its_forward_pass(monkeyp
                     job.request_key, model.encode_values(1.0), wire.PassChecksums(b"new")
                 )
             if spec.attempt == attempts[0]:
-                raise DataError(PASS_MISMATCH)
+                raise PassMismatchError("any text")
         return reply
 
     monkeypatch.setattr(HashWorker, "run_backward", run_changed_backward)

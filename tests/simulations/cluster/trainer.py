@@ -13,7 +13,7 @@ from gpsl.replica.messages import trainer_messages as messages
 from gpsl.replica.messages.window_buffer import WindowBuffer
 from gpsl.schedule.memory import TensorSizes
 from gpsl.settings import WindowSchedule
-from gpsl.storage.blobs import BlobError
+from gpsl.storage.blobs import BlobError, MissingBlobError
 from gpsl.transport.shared_buffer import build_blob
 from tests.simulations.cluster import model
 from tests.simulations.consensus.checker import SafetyViolation
@@ -48,6 +48,16 @@ class HashTrainer:
         match request:
             case messages.Prepare():
                 self._training_pass, self._training = None, request.settings.training
+                try:
+                    if package := request.settings.package:
+                        self._read_blob(package.digest)
+                except BlobError as error:
+                    self._send(
+                        messages.PackageUnreadable(
+                            request.run_id, package.digest, isinstance(error, MissingBlobError)
+                        )
+                    )
+                    return
                 self._send(
                     messages.Prepared(
                         request.run_id,

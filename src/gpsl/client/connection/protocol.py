@@ -3,6 +3,7 @@
 Rules:
 - The client serves one session: that of the connected replica with the highest announced term.
 - It accepts only links that extend its own chain, and only weights whose digest is in that chain.
+- It opens no session until the run's Task package is complete, and its policy allows that package.
 - Work belongs to an attempt. A request of a later attempt cancels all earlier work.
   Row requests belong to the session instead.
 - A weight gradient leaves the client only as fixed-point words, under the masks of its attempt and window.
@@ -24,6 +25,7 @@ import msgspec
 from gpsl.client.connection.uploads import UploadQueue
 from gpsl.client.datasets.sample_errors import describe_kind, iterate_causes
 from gpsl.client.datasets.sample_list import SampleListChangedError
+from gpsl.client.policy import PolicyError
 from gpsl.errors import SAMPLE_LIST_CHANGED, ConfigurationError, DataError, DatasetLoadError, GpslError
 from gpsl.ledger.chain import LINK_BYTES, ChainError, ChainStore, count_valid_links, read_link
 from gpsl.ledger.commands import Allocation, Withdrawal
@@ -31,6 +33,8 @@ from gpsl.protocol import client_messages as wire
 from gpsl.protocol import error_codes
 from gpsl.protocol.fixed_point import InvalidGradientError, encode_gradient
 from gpsl.protocol.masking import GradientMasker, add_sum_mask, encode_mask_context
+from gpsl.protocol.package_messages import PackagePart, PackageRequest
+from gpsl.settings import RunSettings
 from gpsl.transport.key_agreement import MaskingKey
 
 logger = logging.getLogger(__name__)
@@ -92,6 +96,11 @@ class Worker(Protocol):
     ) -> Generator[None, None, wire.ClientMessage]: ...
 
 
+class PackageReceiver(Protocol):
+    def request_package(self, settings: RunSettings) -> PackageRequest | None: ...
+    def add_part(self, part: PackagePart) -> bool: ...
+
+
 class ClientEnvironment(Protocol):
     def send(self, replica: int, message: wire.ClientMessage) -> None: ...
     def get_silence_s(self, replica: int) -> float: ...
@@ -106,8 +115,14 @@ class ClientEnvironment(Protocol):
 
 class ClientProtocol:
     def __init__(
-        self, name: str, environment: ClientEnvironment, masker: GradientMasker, process_id: int = 0
+        self,
+        name: str,
+        environment: ClientEnvironment,
+        masker: GradientMasker,
+        process_id: int = 0,
+        packages: PackageReceiver | None = None,
     ) -> None:
+        """Without `packages`, the client downloads no Task package."""
         self.name = name
         self.announcement: wire.Announcement | None = None
         """The announcement behind the current or the last session."""
@@ -119,6 +134,7 @@ class ClientProtocol:
         self._process_id = process_id
         self._refused_at: float | None = None
         self._masker = masker
+        self._packages = packages
         self._neighbor_keys: dict[int, MaskingKey] = {}
         self._announcements: dict[int, wire.Announcement] = {}
         self._connection_times: dict[int, float] = {}
@@ -139,6 +155,7 @@ class ClientProtocol:
         """Increases whenever the row requests so far are cancelled."""
         self._blocked_s = 0.0
         self._is_leaving = False
+        self._is_within_hours = True
         self._has_failed = False
 
     def announce_departure(self) -> None:
@@ -146,6 +163,14 @@ class ClientProtocol:
         self._is_leaving = True
         self._discard_work()
         self._send(wire.Leave("announced"))
+
+    def set_availability(self, is_within_hours: bool) -> None:
+        """Outside its clinic's hours, the client ends its session and ignores announcements."""
+        if is_within_hours != self._is_within_hours and not self._is_leaving:
+            self._is_within_hours, self.leader = is_within_hours, None
+            self._discard_work()
+            for replica in list(self._announcements):
+                self._environment.reconnect(replica)
 
     def report_load(self, report: wire.DatasetLoaded) -> None:
         self._send(report)
@@ -172,7 +197,8 @@ class ClientProtocol:
         try:
             if isinstance(message, wire.Announcement):
                 self._announcements[replica] = message
-                if message.term == max(announcement.term for announcement in self._announcements.values()):
+                is_latest = all(message.term >= other.term for other in self._announcements.values())
+                if is_latest and self._is_within_hours:
                     self._join_leader(replica, message)
             elif isinstance(message, wire.Ping | wire.UploadGrant):
                 if isinstance(message, wire.UploadGrant) and (part := self.uploads.take_part(message)):
@@ -193,6 +219,9 @@ class ClientProtocol:
                 self.has_left = self._is_leaving
             elif replica == self.leader and isinstance(message, wire.LeavePostponed):
                 self.leave_step = message.last_step
+            elif replica == self.leader and isinstance(message, PackagePart):
+                if self._packages and self._packages.add_part(message):
+                    self._join_leader(replica, self._announcements[replica])
             elif replica == self.leader and self._worker:
                 self._handle_request(self._worker, message)
         except (GpslError, OSError) as error:
@@ -222,6 +251,11 @@ class ClientProtocol:
             self._worker = None
         self.announcement = announcement
         if self._worker is None:
+            packages = None if self._is_leaving else self._packages
+            if packages and (request := packages.request_package(announcement.settings)):
+                self._has_failed = False
+                self._send(request)
+                return
             self._masker.begin_run(announcement.run_id)
         try:
             self._worker = self._worker or self._environment.open_worker(announcement)
@@ -431,7 +465,7 @@ class ClientProtocol:
         except SampleListChangedError as error:
             # A late `Leave` would void the next epoch's opening, again and again. The client has departed
             # already, or it is deferred and the leader departs it on this problem.
-            raise DataError(SAMPLE_LIST_CHANGED) from error
+            raise _ReturnRefusedError(SAMPLE_LIST_CHANGED) from error
         if offer.requires_validation:
             worker.check_validation_dataset()
         blocked_s, self._blocked_s = self._blocked_s, 0.0
@@ -473,13 +507,7 @@ class ClientProtocol:
         if isinstance(error, SampleListChangedError):
             self._send(wire.Leave("sample_list_changed"))
             return
-        # An error message may name a file, and sample ids stay at the client.
-        detail = (
-            str(error)
-            if isinstance(error, ChainError | DataError | ConfigurationError | InvalidGradientError)
-            else f"{_describe_kind(error)}; see the client's log"
-        )
-        self._send(wire.Problem(detail[: wire.MAX_DETAIL_CHARACTERS], _is_outage(error)))
+        self._send(_build_problem(error))
         if isinstance(error, ChainError):
             self.leader = None
 
@@ -509,6 +537,24 @@ class ClientProtocol:
 
 class RefusedError(GpslError):
     """A replica refused the client's certificate, version or Task."""
+
+
+class _ReturnRefusedError(DataError):
+    code = error_codes.SAMPLE_LIST_CHANGED
+
+
+def _build_problem(error: Exception) -> wire.Problem:
+    """The message of most errors may name a file, and sample ids stay at the client."""
+    error = next((cause for cause in iterate_causes(error) if isinstance(cause, PolicyError)), error)
+    missing_modules = [c.name for c in iterate_causes(error) if isinstance(c, ModuleNotFoundError) and c.name]
+    if isinstance(error, ChainError | DataError | ConfigurationError | InvalidGradientError):
+        detail = str(error)
+    elif missing_modules:
+        detail = f"its host lacks the Python module {missing_modules[0]!r}; see the client's log"
+    else:
+        detail = f"{_describe_kind(error)}; see the client's log"
+    code = error.code if isinstance(error, GpslError) else ""
+    return wire.Problem(detail[: wire.MAX_DETAIL_CHARACTERS], _is_outage(error), code)
 
 
 def _defer_call(

@@ -24,8 +24,10 @@ from gpsl.client.connection.load_reporter import LoadReporter, LoadTimer
 from gpsl.client.connection.protocol import ClientProtocol, Priority, Worker
 from gpsl.client.connection.replica_addresses import ReplicaAddresses
 from gpsl.client.datasets.sample_list import derive_salt
+from gpsl.client.package_store import PackageStore
 from gpsl.client.passes.engine import ClientEngine
 from gpsl.client.passes.pass_cache import PassCache
+from gpsl.client.policy import ClientPolicy
 from gpsl.client.records import find_other_served_run
 from gpsl.client.task_scope import TaskScopeProxy, call_task_code, call_with_running_loop
 from gpsl.client.worker import ClientWorker
@@ -65,7 +67,10 @@ _decoder = msgspec.msgpack.Decoder(wire.GatewayMessage)
 class ComputeResources:
     """The job queue and the model that the clients of one process share."""
 
-    def __init__(self, device: torch.device, has_own_host: bool = False) -> None:
+    def __init__(
+        self, device: torch.device, has_own_host: bool = False, policy: ClientPolicy | None = None
+    ) -> None:
+        self._policy = policy
         self._device = device
         self._has_own_host = has_own_host
         self._engine: tuple[object, ClientEngine] | None = None
@@ -81,7 +86,9 @@ class ComputeResources:
     def get_engine(self, announcement: wire.Announcement) -> ClientEngine:
         if self._engine is None or self._engine[0] != announcement.task_key:
             _check_task_code(announcement)
-            engine = ClientEngine(announcement.settings, self._device, PassCache(self._has_own_host))
+            engine = ClientEngine(
+                announcement.settings, self._device, PassCache(self._has_own_host), self._policy
+            )
             self._engine = announcement.task_key, engine
         return self._engine[1]
 
@@ -110,12 +117,13 @@ class ClientConfig:
     credentials: Credentials
     replicas: ReplicaSet
     task_name: str
-    """The only Task that this client runs, whatever a coordinator asks for."""
+    """The only installed Task that this client runs, whatever a coordinator asks for."""
     state_directory: Path
     records_directory: Path
     syncs_records: bool = True
     """Off only in a simulation, where hundreds of clients would queue behind each other's fsyncs."""
     max_mbit_per_s: float | None = None
+    policy: ClientPolicy = field(default_factory=ClientPolicy)
 
 
 class Dialer:
@@ -165,16 +173,22 @@ class ClientRunner:
         dialer: Dialer | None = None,
         on_failure: Callable[[Exception], None] = lambda _: None,
         process_id: int | None = None,
+        packages: PackageStore | None = None,
     ) -> None:
         self.process_id = secrets.randbits(63) if process_id is None else process_id
         self._loop = asyncio.get_running_loop()
         self._directory: WorkingDirectory | None = None
         self._tls_context = build_client_context(config.credentials)
         masker = GradientMasker(KeyAgreement(config.credentials, config.state_directory))
-        self.protocol = ClientProtocol(config.context.client_id, self, masker, self.process_id)
+        self.protocol = ClientProtocol(
+            config.context.client_id, self, masker, self.process_id, packages=packages
+        )
         self.has_left = asyncio.Event()
         """Set when the departure that `protocol.announce_departure` asked for has committed."""
         self._config = config
+        self._hours = config.policy.parse_hours()
+        self._task_digest = ""
+        """That of the imported Task code, for `Hello`."""
         self._resources = resources
         self._dialer = dialer or Dialer()
         self._on_failure = on_failure
@@ -251,6 +265,11 @@ class ClientRunner:
             raise ConfigurationError(
                 f"the run uses task {task_name!r}, but this client is set up for {config.task_name!r}; "
                 "restart it with --task to allow the other"
+                + (
+                    ', or with a --policy whose task_source is not "local"'
+                    if announcement.settings.package
+                    else ""
+                )
             )
         if announcement.settings.has_first_run_order and (
             run_id := find_other_served_run(config.records_directory, announcement.run_id)
@@ -349,6 +368,7 @@ class ClientRunner:
 
         def handle_message(message: wire.GatewayMessage) -> None:
             if isinstance(message, wire.Announcement):
+                self._apply_hours()
                 self._timer.set_interval(
                     wire.get_heartbeat_interval_s(message.settings.cluster.departure_timeout_s)
                 )
@@ -378,7 +398,13 @@ class ClientRunner:
             return GpslError(f"replica {replica} was removed during the handshake")
         self._failure_counts[replica] -= 1
         self._links[replica] = _ReplicaLink(connection)
-        hello = msgspec.structs.replace(wire.HELLO, revocations=self._revocations.lists)
+        hello = msgspec.structs.replace(
+            wire.HELLO,
+            revocations=self._revocations.lists,
+            task_digest=self._task_digest,
+            training_hours=self._config.policy.training_hours,
+            time_zone=self._config.policy.time_zone,
+        )
         self.protocol.handle_connected(replica, hello)
         try:
             return await closed
@@ -386,7 +412,11 @@ class ClientRunner:
             del self._links[replica]
             self.protocol.handle_disconnected(replica)
 
+    def _apply_hours(self) -> None:
+        self.protocol.set_availability(self._hours.find_next_start(time.time()) is None)
+
     def _handle_heartbeat_timer(self) -> None:
+        self._apply_hours()
         for link in list(self._links.values()):
             if link.silence.update_counter(link.connection.received_bytes) >= wire.SILENT_HEARTBEAT_LIMIT:
                 link.connection.abort()

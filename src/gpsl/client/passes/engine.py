@@ -35,7 +35,8 @@ from gpsl.client.passes.graph_retention import is_graph_reusable, measure_graph_
 from gpsl.client.passes.pass_cache import ChunkKey, PassCache, RetainedGraph, count_input_bytes
 from gpsl.client.passes.pure_layers import has_only_pure_layers
 from gpsl.client.passes.row_selection import has_row_count, select_rows
-from gpsl.errors import PASS_MISMATCH, DataError, TaskError
+from gpsl.client.policy import ClientPolicy
+from gpsl.errors import DataError, TaskError
 from gpsl.ledger.layout import Layout, RowType
 from gpsl.model.client_definition import compute_definition_digest
 from gpsl.model.determinism import order_cpu_kernels
@@ -51,6 +52,7 @@ from gpsl.model.tensors import (
     encode_rows,
     get_row_type,
 )
+from gpsl.protocol import error_codes
 from gpsl.protocol.checksum import CHECKSUM_SLICE_BYTES, compute_checksum, split_bytes
 from gpsl.settings import RunSettings
 from gpsl.working_directory import RestoringDirectory
@@ -66,6 +68,8 @@ RARE_BRANCH_STATE_COUNT = 12
 
 class PassMismatchError(TaskError, DataError):
     """Two passes over one chunk differ, so a gradient would belong to other activations."""
+
+    code = error_codes.PASS_MISMATCH
 
 
 def _count_slice_rows(outputs: torch.Tensor) -> int:
@@ -86,7 +90,7 @@ class _PassChecksums:
         checksum = compute_checksum(slices)
         if self._checksums.setdefault((attempt, key), checksum) != checksum:
             raise PassMismatchError(
-                f"{PASS_MISMATCH} of window {key[0]} gave different activations: a sample "
+                f"two passes over the same samples of window {key[0]} gave different activations: a sample "
                 "changed between them, or the dataset or the client model keeps state or creates an "
                 "unseeded generator"
             )
@@ -103,7 +107,14 @@ class _PassChecksums:
 
 
 class ClientEngine:
-    def __init__(self, settings: RunSettings, device: torch.device, cache: PassCache | None = None) -> None:
+    def __init__(
+        self,
+        settings: RunSettings,
+        device: torch.device,
+        cache: PassCache | None = None,
+        policy: ClientPolicy | None = None,
+    ) -> None:
+        self._policy = policy or ClientPolicy()
         self.settings = settings
         self.training = settings.training
         self.departure_timeout_s = settings.cluster.departure_timeout_s
@@ -178,12 +189,14 @@ class ClientEngine:
                 f"{list(labels.shape)}; both need one non-empty row for each sample"
             )
         row_type = get_row_type(outputs)
-        return Layout(
+        layout = Layout(
             RowType(self.training.activation_dtype, row_type.shape),
             get_row_type(labels),
             row_type.dtype,
             self.training.gradient_dtype,
         )
+        self._policy.check_row(layout.value_count, layout, self.settings)
+        return layout
 
     def check_model(self, inputs: Any, other_inputs: Any, further_pairs: Iterable[Any] = ()) -> None:
         """Refuse a model that split training would change. The batches share the first of two samples."""
@@ -293,7 +306,7 @@ class ClientEngine:
         with torch.set_grad_enabled(attempt is not None):
             outputs = self._run_model(weights, inputs, None if is_pure else key)
             activations = self._encode_activations(outputs)
-        self.output_shape = tuple(outputs.shape[1:])
+        self._set_output_shape(outputs.shape[1:])
         if not is_pure:
             self._check_weights(weights)
         if attempt is not None:
@@ -316,12 +329,18 @@ class ClientEngine:
         try:
             with torch.no_grad():
                 outputs = self._run_loaded_model(inputs, (0, 0, 0))
-            self.output_shape = tuple(outputs.shape[1:])
+            self._set_output_shape(outputs.shape[1:])
             return self._encode_activations(outputs)
         finally:
             self._model.train()
             if versions != [parameter._version for parameter in self._model.parameters()]:
                 self._graph_bytes_per_input_byte = 0.0  # Autograd would refuse the retained graphs.
+
+    def _set_output_shape(self, shape: torch.Size) -> None:
+        """The policy also applies to a dataset that had no readable row for `measure_layout`."""
+        if shape != self.output_shape:
+            self._policy.check_row(shape.numel(), f"activations of shape {list(shape)}", self.settings)
+            self.output_shape = tuple(shape)
 
     def run_backward(
         self,

@@ -22,6 +22,7 @@ from gpsl.ledger.commands.control import (
     InitializeRun,
     PauseRun,
     Predecessor,
+    SignPackage,
     StartRun,
     StopRun,
 )
@@ -125,6 +126,7 @@ __all__ = [
     "RevokeCertificates",
     "RevokeClient",
     "SealWindow",
+    "SignPackage",
     "SkipBackward",
     "StartRun",
     "StopRun",

@@ -11,6 +11,7 @@ from gpsl.ledger.commands.control import (
     ContinueRun,
     InitializeRun,
     PauseRun,
+    SignPackage,
     StartRun,
     StopRun,
 )
@@ -89,6 +90,7 @@ Command = (
     | PauseRun
     | ContinueRun
     | ChangeSettings
+    | SignPackage
     | StopRun
     | RecordEvaluation
     | RecordBuild

@@ -9,7 +9,7 @@ from gpsl.ledger.commands.membership import (
     DepartClients,
 )
 from gpsl.ledger.layout import Layout
-from gpsl.settings import PipelineSettings, RunSettings, SettingValue, WindowSchedule
+from gpsl.settings import PipelineSettings, RunSettings, SettingValue, TaskPackage, WindowSchedule
 
 
 class AbandonedRun(msgspec.Struct, frozen=True):
@@ -100,6 +100,15 @@ class ChangeSettings(RequestedCommand, frozen=True, tag="ChangeSettings"):
         return msgspec.structs.replace(
             settings, cluster=msgspec.structs.replace(settings.cluster, **self.values)
         )
+
+
+class SignPackage(RequestedCommand, frozen=True, tag="SignPackage"):
+    """Renews the signature of the run's Task package, whose signed values stay the same."""
+
+    package: TaskPackage
+
+    def update_settings(self, settings: RunSettings) -> RunSettings:
+        return msgspec.structs.replace(settings, package=self.package)
 
 
 class StopRun(BaseCommand, frozen=True, tag="StopRun"):

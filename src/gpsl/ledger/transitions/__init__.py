@@ -78,6 +78,8 @@ def apply_run_command(run: RunState, command: commands.Command, payload: bytes) 
             control.stop_run(run)
         case commands.ChangeSettings():
             run.settings, run.timers = command.update_settings(run.settings), commands.RecordTimers()
+        case commands.SignPackage():
+            run.settings = command.update_settings(run.settings)
         case commands.RecordEvaluation():
             checkpoints.record_evaluation(run, command)
         case commands.RecordBuild():

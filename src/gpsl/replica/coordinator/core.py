@@ -7,6 +7,7 @@ each batch of them.
 
 import functools
 import logging
+from collections import Counter
 
 import msgspec
 
@@ -21,6 +22,7 @@ from gpsl.replica.coordinator.health.processes import HealthMonitor
 from gpsl.replica.coordinator.health.reachability import ReachabilityMonitor
 from gpsl.replica.coordinator.leadership import Leadership
 from gpsl.replica.coordinator.membership.certificates import CertificateTracker
+from gpsl.replica.coordinator.membership.client_hours import ClientHours
 from gpsl.replica.coordinator.operator import status
 from gpsl.replica.coordinator.operator.operations import (
     depart_leaving_clients,
@@ -74,6 +76,7 @@ class Coordinator:
         self._environment = environment
         self._is_roster_stale = True
         self._was_evaluating = False
+        self._client_hours = ClientHours()
         self._last_device_error: tuple[bytes, int] | None = None
         """The run id and the committed step count at the trainer's last device error."""
         self.certificates = certificates or CertificateTracker()
@@ -106,6 +109,8 @@ class Coordinator:
             self._report_health()
         elif isinstance(reply, trainer.TrainerFailed):
             self._handle_trainer_failure(reply)
+        elif isinstance(reply, trainer.PackageUnreadable):
+            self.task.handle_unreadable_package(reply)
         elif isinstance(reply, trainer.TrainingPassEnded):
             self.spans.handle_training_pass_ended(reply.training_pass)
         else:
@@ -128,6 +133,9 @@ class Coordinator:
                 self._handle_chain_damage(event.detail)
             elif isinstance(event, local.CertificateInUse):
                 self.certificates.handle_certificate_use(event, self.leadership.proposer)
+            elif isinstance(event, local.ClientProfile):
+                self.leadership.client_profiles[event.client] = event
+                self._client_hours.add_profile(event)
             elif isinstance(event, local.RevocationsReported):
                 self._handle_reported_revocations(event.revocations)
             else:
@@ -157,6 +165,7 @@ class Coordinator:
                 return  # No client times out for a gateway.
             if self.health.storage_problem:
                 return  # Nor while its requests wait for the chain file.
+            self.leadership.call_run_leader(self._client_hours.apply_hours)
             self.leadership.call_run_leader(RunLeader.handle_tick)
             if (
                 run.is_finished
@@ -219,6 +228,9 @@ class Coordinator:
                 leader_state, self.leadership.run_leader, self.task.prepared.has_validation
             )
             leader.trainer_busy_s, leader.commit_age_s = self.health.trainer_busy_s, now - self._committed_at
+            for client, text in self._client_hours.describe_absences().items():
+                leader.client_problems[state.clients[client].name] = text
+            leader.client_releases = Counter(p.release for p in self.leadership.client_profiles.values())
         return api.ReplicaStatus(
             self.replica_id,
             "unresponsive" if self.health.is_consensus_suspected else role.role,

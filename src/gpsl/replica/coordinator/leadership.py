@@ -29,6 +29,8 @@ class Leadership:
         spans: Spans,
         on_run_leader_ended: Callable[[], None],
     ) -> None:
+        self.client_profiles: dict[int, local.ClientProfile] = {}
+        """By client. Followers collect them too, so that they outlast a failover."""
         self.proposer: Proposer | None = None
         self.run_leader: RunLeader | None = None
         self._state = state

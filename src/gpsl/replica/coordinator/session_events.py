@@ -1,7 +1,7 @@
 """Passes each event of a client's session to the parts of the `RunLeader` that it affects."""
 
-from gpsl.errors import PASS_MISMATCH, SAMPLE_LIST_CHANGED
 from gpsl.protocol import client_messages as wire
+from gpsl.protocol import error_codes
 from gpsl.replica.coordinator.run_leader import RunLeader
 from gpsl.replica.coordinator.step.window import Window
 from gpsl.replica.coordinator.step.window_state import (
@@ -133,12 +133,14 @@ def _handle_client_event(leader: RunLeader, client: int, event: wire.ClientEvent
             if event.blocked_s >= leader.run.settings.cluster.departure_timeout_s:
                 leader.membership.blocked_clients.add(client)
             leader.membership.request_return(client)
-        case wire.Problem() if event.detail == SAMPLE_LIST_CHANGED and client in leader.run.deferrals:
+        case wire.Problem() if (
+            event.code == error_codes.SAMPLE_LIST_CHANGED and client in leader.run.deferrals
+        ):
             _handle_client_event(leader, client, wire.Leave("sample_list_changed"))
         case wire.Problem():
             leader.membership.report_problem(client, event.detail, event.is_outage)
             leader.membership.timers.record_problem(client)
-            if event.detail.startswith(PASS_MISMATCH) and leader.reports.allow_new_attempt(client):
+            if event.code == error_codes.PASS_MISMATCH and leader.reports.allow_new_attempt(client):
                 leader.discard_speculation()
         case wire.ValidationReply() if leader.evaluation and leader.evaluation.expects_reply(client, event):
             if problem := leader.evaluation.handle_client_reply(client, event):

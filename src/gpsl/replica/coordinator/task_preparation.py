@@ -5,6 +5,7 @@ from collections.abc import Callable
 
 import msgspec
 
+from gpsl.consensus.interface import VerifyBlob
 from gpsl.errors import GpslError
 from gpsl.ledger import commands
 from gpsl.ledger.run_state import RunState
@@ -18,6 +19,7 @@ from gpsl.settings import RunSettings
 
 logger = logging.getLogger(__name__)
 
+PACKAGE_RETRY_INTERVAL_S = 2.0
 HANDOVER_TIMEOUT_S = 10.0
 """For this long, a leader that cannot load a Task which has trained waits for a ready follower.
 
@@ -47,11 +49,13 @@ class TaskPreparation:
         """The training settings of the last `Prepare` request."""
         self._trainer_build: commands.Build | None = None
         self._handover_deadline: float | None = None
+        self._retry_time: float | None = None
+        """When to repeat a `Prepare` request whose Task package was unreadable."""
 
     def begin_preparation(self, run: RunState) -> trainer.Prepare:
         """Discard the loaded Task, and return the request that the caller must send to the trainer."""
         self.run_id, self.prepared, self.prepare_error = run.run_id, None, ""
-        self._training = run.settings.training
+        self._training, self._retry_time = run.settings.training, None
         return trainer.Prepare(run.run_id, run.settings)
 
     def invalidate_preparation(self) -> None:
@@ -72,10 +76,19 @@ class TaskPreparation:
         logger.error("the trainer cannot load the Task: %s", detail)
         self.prepare_error = detail
 
+    def handle_unreadable_package(self, reply: trainer.PackageUnreadable) -> None:
+        """A follower may apply an entry before its blobs have arrived. Any other failure needs a repair."""
+        if self._leadership.proposer or not reply.is_missing:
+            self._environment.send_to_consensus(VerifyBlob(reply.digest))
+        if reply.run_id == self.run_id:
+            self._retry_time = self._environment.get_time() + PACKAGE_RETRY_INTERVAL_S
+
     def handle_trainer_restart(self) -> None:
         self.run_id = self.prepared = None
 
     def handle_tick(self) -> None:
+        if self._retry_time is not None and self._environment.get_time() >= self._retry_time:
+            self.invalidate_preparation()
         if not (self._leadership.proposer and (self.prepare_error or self.has_other_evaluation_code())):
             self._handover_deadline = None
 

@@ -1,4 +1,4 @@
-"""An operator's uploads and downloads of weights, which travel in parts and bypass the coordinator."""
+"""An operator's uploads and downloads of weights and packages, in parts. They bypass the coordinator."""
 
 import asyncio
 from collections.abc import Callable
@@ -6,7 +6,10 @@ from pathlib import Path
 from typing import Any
 
 import msgspec
+from cryptography import x509
 
+from gpsl.deployment.packages.archive import PackageError
+from gpsl.deployment.packages.signing import verify_digest, verify_signature
 from gpsl.ledger.run_state import Checkpoint
 from gpsl.protocol import operator_messages as api
 from gpsl.replica.gateway.core import Gateway
@@ -14,7 +17,7 @@ from gpsl.replica.gateway.peer import Peer
 from gpsl.replica.messages import gateway_messages as local
 from gpsl.schedule.memory import MAX_STATE_BYTES
 from gpsl.storage.blobs import BlobError, read_blob
-from gpsl.transport.shared_buffer import BlobBuilder
+from gpsl.transport.shared_buffer import Blob, BlobBuilder
 
 
 class BlobTransfers:
@@ -26,12 +29,15 @@ class BlobTransfers:
         peer: Peer,
         emit: Callable[[local.GatewayEvent], None],
         consensus_directory: Path,
+        authority: x509.Certificate,
     ) -> None:
         self._gateway = gateway
         self._peer = peer
         self._emit = emit
         self._consensus_directory = consensus_directory
         self._upload = BlobBuilder()
+        self._authority = authority
+        self._archive: Blob | None = None
         peer.send_reply = self._send_reply
 
     def handle_message(self, message: api.FromOperator) -> None:
@@ -42,22 +48,41 @@ class BlobTransfers:
                 self._read_blob(message.digest, None)
             case api.BlobPart() if peer.has_sent_hello:
                 self._add_part(message.content)
-            case api.StartRun() if peer.has_sent_hello and message.initial_weights is not None:
-                if self._add_part(message.initial_weights):
-                    fields: dict[str, Any] = msgspec.structs.asdict(message) | {"initial_weights": None}
-                    weights, self._upload = self._upload.finish_blob(), BlobBuilder()
-                    self._gateway.handle_peer_message(
-                        peer, local.StartRunFromWeights(**fields, weights=weights)
-                    )
+            case api.ArchiveEnd() if peer.has_sent_hello:
+                self._archive = self._finish_upload(message.content)
+            case api.StartRun() if peer.has_sent_hello:
+                self._start_run(message)
             case _:
                 self._gateway.handle_peer_message(peer, message)
+
+    def _start_run(self, request: api.StartRun) -> None:
+        weights, archive, self._archive = None, self._archive if request.settings.package else None, None
+        if request.initial_weights is not None and not (
+            weights := self._finish_upload(request.initial_weights)
+        ):
+            return
+        if package := request.settings.package:
+            try:
+                verify_signature(request.settings, self._authority)
+                verify_digest(package, archive.digest if archive else b"")
+            except PackageError as error:
+                self._peer.channel.send(api.Failed(str(error)))
+                return
+        fields: dict[str, Any] = msgspec.structs.asdict(request) | {"initial_weights": None}
+        collected = local.StartRunWithBlobs(**fields, weights=weights, package=archive)
+        self._gateway.handle_peer_message(self._peer, collected)
+
+    def _finish_upload(self, last_part: memoryview) -> Blob | None:
+        """Return None if the upload exceeds its limit."""
+        if not self._add_part(last_part):
+            return None
+        upload, self._upload = self._upload, BlobBuilder()
+        return upload.finish_blob()
 
     def _add_part(self, part: memoryview) -> bool:
         """Return whether the upload is still within its limit."""
         if self._upload.byte_count + len(part) > MAX_STATE_BYTES:
-            self._peer.channel.send(
-                api.Failed(f"the initial weights exceed the limit of {MAX_STATE_BYTES:,} bytes")
-            )
+            self._peer.channel.send(api.Failed(f"the upload exceeds the limit of {MAX_STATE_BYTES:,} bytes"))
             self._peer.channel.close()
             return False
         self._upload.add_part(part)

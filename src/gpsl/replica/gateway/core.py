@@ -13,15 +13,16 @@ from datetime import datetime
 
 import msgspec
 
-from gpsl.errors import NON_FINITE_GRADIENT
 from gpsl.ledger.chain import ChainStore
 from gpsl.protocol import client_messages as wire
 from gpsl.protocol import error_codes, operator_messages
+from gpsl.protocol.package_messages import PackageRequest
 from gpsl.protocol.signed_revocations import RevocationSigner
 from gpsl.protocol.versions import MIN_PROTOCOL_VERSION, PROTOCOL_VERSION
 from gpsl.release import RELEASE, describe_mismatch
 from gpsl.replica.gateway.chain_feed import ChainFeed
 from gpsl.replica.gateway.pacing import Flow, Pacer, Priority
+from gpsl.replica.gateway.package_server import BlobRangeReader, PackageServer
 from gpsl.replica.gateway.peer import Channel, Peer
 from gpsl.replica.gateway.revocation_exchange import RevocationExchange
 from gpsl.replica.gateway.traffic import TrafficMeter
@@ -48,8 +49,10 @@ class Gateway:
         pacer: Pacer | None = None,
         is_valid_key: Callable[[MaskingKey, bytes], bool] = lambda *_: True,
         signer: RevocationSigner | None = None,
+        read_blob_range: BlobRangeReader | None = None,
     ) -> None:
         self._emit = emit
+        self._packages = PackageServer(emit, read_blob_range)
         self._pacer = pacer
         self._is_valid_key = is_valid_key
         self._revocations = signer and RevocationExchange(emit, signer)
@@ -87,6 +90,7 @@ class Gateway:
         if frame_error:
             self._report_problem(peer, frame_error)
         self._peers.pop(peer.connection_id, None)
+        self._packages.end_download(peer)
         if peer.flow:
             peer.flow.close()
         if peer.client is not None and self._sessions.get(peer.client) is peer:
@@ -105,9 +109,10 @@ class Gateway:
                 self._abort_peer(peer)  # Each queued part would restart the client's own timer.
             elif peer.client is not None:
                 has_session = self._sessions.get(peer.client) is peer
-                if has_session and not silent_intervals:
+                is_downloading = self._packages.measure_progress(peer)
+                if (has_session or is_downloading) and not silent_intervals:
                     contacts.append(peer.client)
-                    if is_uploading or (peer.flow and peer.flow.is_waiting_for_budget):
+                    if is_uploading or is_downloading or (peer.flow and peer.flow.is_waiting_for_budget):
                         queued_clients.append(peer.client)
                 if not peer.is_silent and not peer.channel.get_unsent_bytes():
                     peer.channel.send(
@@ -144,9 +149,11 @@ class Gateway:
             peer.flow.handle_pong(message)
         elif isinstance(message, wire.Join):
             self._open_session(peer, peer.client, message)
+        elif isinstance(message, PackageRequest):
+            if self._sessions.get(peer.client) is not peer:
+                self._packages.begin_download(peer, message)
         elif isinstance(message, wire.Problem):
-            if not (message.detail == NON_FINITE_GRADIENT and self._relay.report_non_finite_gradients(peer)):
-                self._report_problem(peer, message.detail, message.is_outage)
+            self._handle_problem(peer, message)
         elif isinstance(message, wire.DatasetLoaded):
             if self._leadership:
                 self._emit(local.FromClient(peer.client, message))
@@ -214,7 +221,8 @@ class Gateway:
                 self._leadership = command
                 self._set_link_count(command.link_count)
                 self._chain.open_run(command.run_id)
-                for peer in self._peers.values():
+                self._packages.set_package(command.settings.package)
+                for peer in list(self._peers.values()):
                     self._announce_leadership(peer)
             case local.SettingsChanged() if leadership := self._leadership:
                 leadership.settings = msgspec.structs.replace(leadership.settings, cluster=command.cluster)
@@ -225,6 +233,23 @@ class Gateway:
             case local.Resignation():
                 self._end_sessions()
                 self._leadership = None
+
+    def _handle_problem(self, peer: Peer, problem: wire.Problem) -> None:
+        self._packages.end_download(peer)
+        if problem.code == error_codes.CORRUPT_PACKAGE:
+            self._packages.request_verification()
+        is_non_finite = problem.code == error_codes.NON_FINITE_GRADIENT
+        if not (is_non_finite and self._relay.report_non_finite_gradients(peer)):
+            self._report_problem(peer, problem.detail, problem.is_outage, problem.code)
+
+    def _report_profile(self, peer: Peer, task_digest: str | None = None) -> None:
+        """`task_digest` replaces that of the client's `Hello`, which may precede the import of the Task."""
+        if (hello := peer.hello) and hello.task_digest is not None and peer.client is not None:
+            digest = task_digest or hello.task_digest
+            hours = hello.training_hours, hello.time_zone
+            self._emit(
+                local.ClientProfile(peer.client, hello.release, hello.protocol_version, digest, *hours)
+            )
 
     def _handle_chain_damage(self, detail: str) -> None:
         """No client joins or is blamed until the coordinator has rebuilt the file and leads again."""
@@ -237,6 +262,7 @@ class Gateway:
             self._pacer.next_commit_window = link_count - 1  # The first link is that of the initial weights.
 
     def _end_sessions(self) -> None:
+        self._packages.set_package(None)
         for peer in self._sessions.values():
             if peer.flow:
                 peer.flow.cancel_transfers()
@@ -273,6 +299,8 @@ class Gateway:
             self._refuse_peer(peer, "the first message must be Hello")
         elif not any(map(message.supports_version, range(MIN_PROTOCOL_VERSION, PROTOCOL_VERSION + 1))):
             peer.client = self._find_client(peer.identity)  # The status then names it.
+            if peer.client is not None:
+                self._emit(local.ClientProfile(peer.client, message.release, message.protocol_version, ""))
             versions = PROTOCOL_VERSION, message.protocol_version, message.release
             is_older = message.protocol_version < PROTOCOL_VERSION
             code = error_codes.PEER_TOO_OLD if is_older else error_codes.PEER_TOO_NEW
@@ -280,7 +308,8 @@ class Gateway:
         elif peer.identity.role == "replica":
             self._refuse_peer(peer, "a replica's certificate is not valid on the client port")
         else:
-            peer.has_sent_hello, peer.reported_revocations = True, message.revocations
+            peer.hello = msgspec.structs.replace(message, revocations=None)
+            peer.reported_revocations = message.revocations
             self._admit_peer(peer)
 
     def _admit_peer(self, peer: Peer) -> None:
@@ -293,6 +322,7 @@ class Gateway:
         elif peer.client is None:
             peer.client = client
             self._admitted_clients.add(client)
+            self._report_profile(peer)
             peer.channel.send(wire.Admission(client, self._roster.replicas))
             self._announce_leadership(peer)
 
@@ -303,7 +333,15 @@ class Gateway:
         )
 
     def _announce_leadership(self, peer: Peer) -> None:
-        if (leadership := self._leadership) and peer.client is not None:
+        if (leadership := self._leadership) is None or peer.client is None or peer.hello is None:
+            return
+        if not peer.hello.supports_version(version := leadership.settings.client_version):
+            self._refuse_peer(
+                peer,
+                f"the run needs protocol version {version}, which its gpsl {peer.hello.release} lacks; "
+                f"install gpsl {RELEASE} on the client",
+            )
+        else:
             peer.channel.send(
                 wire.Announcement(
                     leadership.term,
@@ -353,6 +391,8 @@ class Gateway:
             peer.weights_digest, peer.neighbor_keys = b"", {}
             peer.link_count = max(join.link_count - 1, 0)  # The client compares its last link too.
             peer.channel.send(*self._chain.take_updates(peer))
+            if join.has_worker:  # The leader's digest may end with a description of its processor.
+                self._report_profile(peer, leadership.task_digest.partition(" ")[0])
             self._emit(local.SessionOpened(client, masking_key, join.process_id, join.refusal_age_s))
 
     def _find_responsive_session(self, client: int) -> Peer | None:
@@ -372,9 +412,9 @@ class Gateway:
             request.is_paced = False
         peer.channel.send(*self._chain.take_updates(peer), request)
 
-    def _report_problem(self, peer: Peer, detail: str, is_outage: bool = False) -> None:
+    def _report_problem(self, peer: Peer, detail: str, is_outage: bool = False, code: str = "") -> None:
         if peer.client is not None and self._leadership:
-            problem = wire.Problem(detail[: wire.MAX_DETAIL_CHARACTERS], is_outage)
+            problem = wire.Problem(detail[: wire.MAX_DETAIL_CHARACTERS], is_outage, code)
             self._emit(local.FromClient(peer.client, problem))
         else:
             logger.warning("%s %r: %s", peer.identity.role, peer.identity.name, detail)

@@ -48,7 +48,8 @@ class Peer:
     """If set, it passes the coordinator's replies on to an operator."""
     process_id: int = 0
     has_worker: bool = True
-    has_sent_hello: bool = False
+    hello: wire.Hello | None = None
+    """Set once the gateway has accepted it."""
     has_sent_request: bool = False
     is_expiry_reported: bool = False
     reported_revocations: list[SignedRevocations] | None = None
@@ -75,6 +76,10 @@ class Peer:
     _measured_bytes: int = 0
     _lazy_messages: deque[Iterator[msgspec.Struct]] = dataclasses.field(default_factory=deque)
     """What the channel has yet to take, in order."""
+
+    @property
+    def has_sent_hello(self) -> bool:
+        return self.hello is not None
 
     @property
     def is_silent(self) -> bool:

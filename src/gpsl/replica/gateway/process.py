@@ -11,6 +11,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 import msgspec
+from cryptography import x509
 
 from gpsl.errors import GpslError
 from gpsl.ledger.chain import ChainFile
@@ -22,6 +23,7 @@ from gpsl.replica.gateway.core import Gateway
 from gpsl.replica.gateway.pacing import Pacer
 from gpsl.replica.gateway.peer import Peer
 from gpsl.replica.messages import gateway_messages as local
+from gpsl.storage.blobs import read_blob_range
 from gpsl.transport.arena import Arena
 from gpsl.transport.compression import CpuBudget, FrameCodec
 from gpsl.transport.connection import Connection, attach_local_socket
@@ -74,13 +76,15 @@ async def serve_gateway(config: GatewayConfig, coordinator_socket: socket.socket
         timer.set_interval(gateway.heartbeat_interval_s)
 
     credentials = Credentials.from_directory(Path(config.bundle_directory))
+    signer = RevocationSigner(credentials)
     gateway = Gateway(
         emit_event,
         lambda run_id: ChainFile(files.get_chain_path(run_id)),
         Arena(config.arena_descriptor),
         Pacer(time.monotonic, loop.call_later),
         is_valid_masking_key,
-        RevocationSigner(credentials),
+        signer,
+        read_blob_range=functools.partial(read_blob_range, files.consensus_directory),
     )
     timer = HeartbeatTimer(gateway.heartbeat_interval_s, gateway.handle_heartbeat_timer)
     coordinator = Connection(
@@ -92,7 +96,9 @@ async def serve_gateway(config: GatewayConfig, coordinator_socket: socket.socket
     budget = CpuBudget()
     servers = [
         await loop.create_server(
-            lambda: TlsServerStream(context, _accept_connection(gateway, emit_event, files, budget)),
+            lambda: TlsServerStream(
+                context, _accept_connection(gateway, emit_event, files, budget, signer.authority)
+            ),
             sock=socket.socket(fileno=descriptor),
             backlog=LISTEN_BACKLOG,
         )
@@ -105,7 +111,11 @@ async def serve_gateway(config: GatewayConfig, coordinator_socket: socket.socket
 
 
 def _accept_connection(
-    gateway: Gateway, emit: Callable[[local.GatewayEvent], None], files: ReplicaFiles, budget: CpuBudget
+    gateway: Gateway,
+    emit: Callable[[local.GatewayEvent], None],
+    files: ReplicaFiles,
+    budget: CpuBudget,
+    authority: x509.Certificate,
 ) -> Connection:
     peer: Peer | None = None
 
@@ -128,7 +138,7 @@ def _accept_connection(
             connection.decoder = _operator_decoder
             connection.set_max_frame_bytes(MAX_FRAME_BYTES)
             connection.on_message = BlobTransfers(
-                gateway, peer, emit, files.consensus_directory
+                gateway, peer, emit, files.consensus_directory, authority
             ).handle_message
         else:
             connection.set_codec(FrameCodec(budget, follows_peer=True))

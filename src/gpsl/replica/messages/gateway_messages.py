@@ -217,10 +217,11 @@ class ChainDamaged(Message):
     detail: str
 
 
-class StartRunFromWeights(StartRun, kw_only=True, tag="StartRunFromWeights"):
-    """A `StartRun` whose `initial_weights` the gateway has collected."""
+class StartRunWithBlobs(StartRun, kw_only=True, tag="StartRunWithBlobs"):
+    """A `StartRun` whose `initial_weights` and `archive` the gateway has collected."""
 
-    weights: Blob
+    weights: Blob | None = None
+    package: Blob | None = None
 
 
 class UnreadableResult(Message):
@@ -245,6 +246,17 @@ class CertificateInUse(Message):
     expires_at: datetime
 
 
+class ClientProfile(Message):
+    """A client's release, Task code and hours, from its `Hello` or its session."""
+
+    client: int
+    release: str
+    protocol_version: int
+    task_digest: str
+    training_hours: str = ""
+    time_zone: str = ""
+
+
 class RevocationsReported(Message):
     """A peer has these with a replica's valid signature, and the `Roster` lacks them."""
 
@@ -264,7 +276,7 @@ class HeardClients(Message):
 class FromOperator(Message):
     connection_id: int
     operator: str
-    request: OperatorRequest | StartRunFromWeights
+    request: OperatorRequest | StartRunWithBlobs
 
 
 GatewayCommand = (
@@ -301,6 +313,7 @@ SessionEvent = (
 GatewayEvent = (
     SessionEvent
     | CertificateInUse
+    | ClientProfile
     | RevocationsReported
     | HeardClients
     | BarrierPassed

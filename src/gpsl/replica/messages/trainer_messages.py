@@ -14,11 +14,19 @@ from gpsl.transport.framing import Message
 from gpsl.transport.shared_buffer import Blob, Content
 
 
+class PackageConfig(msgspec.Struct):
+    bundle_directory: str
+    task_directory: str
+    """Receives the files of the run's Task package."""
+
+
 class TrainerConfig(msgspec.Struct):
     device: str
     consensus_directory: str
     arena_descriptor: int
     buffer_descriptor: int = -1
+    packages: PackageConfig | None = None
+    """None if the replica runs no Task package."""
 
 
 class RunPlan(msgspec.Struct, frozen=True):
@@ -206,6 +214,14 @@ class TrainingPassEnded(Message):
     training_pass: int
 
 
+class PackageUnreadable(Message):
+    """The answer to `Prepare` if the package's blob is damaged, or has not reached this follower yet."""
+
+    run_id: bytes
+    digest: bytes
+    is_missing: bool
+
+
 class StateUnreadable(Message):
     """The blob that a request names is corrupt, or has been deleted because the request is obsolete."""
 
@@ -270,6 +286,7 @@ TrainerReply = (
     | TrainingPassEnded
     | StateUnreadable
     | TrainerFailed
+    | PackageUnreadable
     | TrainerHeartbeat
     | TrainerStarted
     | EvaluationReply

@@ -20,6 +20,7 @@ from gpsl.processes import release_process_resources
 from gpsl.replica.messages import trainer_messages as messages
 from gpsl.replica.trainer.cpu.sgemm import load_native_sgemm
 from gpsl.replica.trainer.progress import ProgressTracker
+from gpsl.replica.trainer.task_package import install_run_package
 from gpsl.storage.blobs import read_blob
 from gpsl.transport.arena import Arena
 from gpsl.transport.connection import LOCAL_SOCKET_BUFFER_BYTES
@@ -74,7 +75,13 @@ def serve_trainer(config: messages.TrainerConfig, coordinator_socket: socket.soc
         request = requests.get()
         progress.begin_operation(type(request).__name__)
         with directory:
-            trainer.handle_request(request)
+            failure = None
+            if isinstance(request, messages.Prepare) and config.packages:
+                failure = install_run_package(request, config.packages, read_state)
+            if failure:
+                replies.put(failure)
+            else:
+                trainer.handle_request(request)
         if isinstance(request, messages.Prepare):
             gc.freeze()
 

@@ -4,6 +4,7 @@ Rules:
 - A client has a timer for its silence, and one for the time that a request has waited for it.
 - Completed loads do not count as waiting, up to `MAX_LOAD_TIMEOUTS`, except those between two problems.
   Only a reply renews that limit. A failover does not.
+- The timers of a client do not run outside its own hours.
 - A failover restarts a timer that the client has reset during the ending term.
 - The next leader inherits any other timer, so failovers cannot postpone a departure for ever. The client
   keeps half of the time that it had left when the ending term began, to reconnect and to start again.
@@ -58,6 +59,10 @@ class _TimerSet:
     def has_timer(self, client: int) -> bool:
         return client in self.start_times or client in self._inherited_s
 
+    def exclude_time(self, clients: Iterable[int], duration_s: float) -> None:
+        for client in self.start_times.keys() & clients:
+            self.start_times[client] += duration_s
+
     def reduce_inherited_time(self, client: int, duration_s: float) -> None:
         if duration_s > 0 and client in self._inherited_s:
             self._inherited_s[client] = max(0.0, self._inherited_s[client] - duration_s)
@@ -83,6 +88,7 @@ class ClientTimers:
     def __init__(self, now: float, inherited: RecordTimers | None = None) -> None:
         self.time_since_pause_s = math.inf
         """Since the last pause of the leader in which clients may have given up their connections."""
+        self.suspended_clients: Iterable[int] = ()
         self._last_tick = now
         self._excluded_load_s = dict(inherited.excluded_load_s) if inherited else {}
         self._revocable_load_s: dict[int, float] = {}
@@ -136,6 +142,8 @@ class ClientTimers:
             self._begin_term(self._build_record(timeout_s))
         tick_s = min(now - self._last_tick, max(MAX_TICK_FRACTION * timeout_s, MIN_TICK_LIMIT_S))
         self._elapsed_s += tick_s
+        for timers in (self._silence, self._waits):
+            timers.exclude_time(self.suspended_clients, tick_s)
         self.time_since_pause_s += tick_s
         if now - self._last_tick > max(2 * get_heartbeat_interval_s(timeout_s), MIN_TICK_LIMIT_S):
             self.time_since_pause_s = 0.0

@@ -6,11 +6,13 @@ from collections.abc import Callable
 
 from msgspec.structs import replace
 
+from gpsl.deployment.packages.signing import compute_package_id
 from gpsl.errors import GpslError
 from gpsl.ledger import commands
 from gpsl.ledger.metric_goal import MetricGoal
 from gpsl.ledger.run_state import RunState
 from gpsl.protocol import operator_messages as api
+from gpsl.protocol.versions import select_client_version
 from gpsl.replica.coordinator.membership.departures import build_departure, is_excluded_by_operator
 from gpsl.replica.coordinator.membership.registration import check_registration
 from gpsl.replica.coordinator.operator.continuation import plan_continuation
@@ -23,7 +25,7 @@ from gpsl.replica.coordinator.step.inherited_seals import (
 )
 from gpsl.replica.coordinator.step.row_changes import build_withdrawal
 from gpsl.replica.coordinator.step.seals import count_unchanged_windows, plan_discard
-from gpsl.replica.messages.gateway_messages import StartRunFromWeights
+from gpsl.replica.messages.gateway_messages import StartRunWithBlobs
 from gpsl.settings import RunSettings, check_cluster_changes, derive_order_seed
 from gpsl.training_hours import TrainingHours
 
@@ -152,9 +154,15 @@ def _propose_commands(
             if metric := request.settings.training.early_stopping_metric:
                 MetricGoal.parse(metric)
             TrainingHours(request.settings.cluster.training_hours, request.settings.cluster.time_zone)
-            blobs = [request.weights] if isinstance(request, StartRunFromWeights) else []
-            weights_digest = blobs[0].digest if blobs else None
+            weights, package = (
+                (request.weights, request.package) if isinstance(request, StartRunWithBlobs) else (None, None)
+            )
+            blobs, weights_digest = (
+                list(filter(None, (weights, package))),
+                weights.digest if weights else None,
+            )
             settings = _choose_sample_order(request, state.run is not None, weights_digest)
+            settings = replace(settings, client_version=select_client_version(settings))
             command = commands.StartRun(request.run_id, settings, weights_digest, request.pause_step)
             proposer.propose(command, blobs, operator)
         case api.ContinueRun():
@@ -175,6 +183,13 @@ def _propose_commands(
             TrainingHours(cluster.training_hours, cluster.time_zone)
             if cluster != state.run.settings.cluster:
                 proposer.propose(change, operator=operator)
+        case api.SignPackage() if state.run:
+            signing = commands.SignPackage(request.package, request_id=request_id)
+            if compute_package_id(signing.update_settings(state.run.settings)) != compute_package_id(
+                state.run.settings
+            ):
+                raise GpslError("the signature is for another Task package than the run's")
+            proposer.propose(signing, operator=operator)
         case api.RegisterClients():
             check_registration(state, request)
             registration = commands.RegisterClients(

@@ -129,7 +129,10 @@ class OperatorRequests:
                 state = msgspec.structs.replace(
                     self._replica.state, clients=self._replica.certificates.get_clients(self._replica.state)
                 )
-                self._reply(requester, status.list_clients(state, self._leadership.run_leader))
+                self._reply(
+                    requester,
+                    status.list_clients(state, self._leadership.run_leader, self._leadership.client_profiles),
+                )
             elif isinstance(request, api.ReadLastState):
                 self._reply(
                     requester,

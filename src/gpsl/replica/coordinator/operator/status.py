@@ -1,6 +1,6 @@
 """Describes the coordinator's state to operators, and its commands to the log."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 
 import msgspec
 import numpy as np
@@ -15,6 +15,7 @@ from gpsl.protocol.validation_skips import describe_skips
 from gpsl.replica.coordinator.evaluation import find_unevaluated_checkpoint
 from gpsl.replica.coordinator.membership.drop_guard import GuardedLoss
 from gpsl.replica.coordinator.run_leader import RunLeader
+from gpsl.replica.messages.gateway_messages import ClientProfile
 from gpsl.schedule.windows import RunLength
 
 MAX_LISTED_CLIENTS = 20
@@ -108,7 +109,9 @@ def build_leader_status(state: ClusterState, leader: RunLeader, has_validation: 
     )
 
 
-def list_clients(state: ClusterState, leader: RunLeader | None) -> api.ClientList:
+def list_clients(
+    state: ClusterState, leader: RunLeader | None, profiles: Mapping[int, ClientProfile] = {}
+) -> api.ClientList:
     epoch = state.run.epoch if state.run else None
     counts = state.run.get_epoch_counts() if state.run else None
     activities = leader.activity.get_totals() if leader else {}
@@ -124,6 +127,9 @@ def list_clients(state: ClusterState, leader: RunLeader | None) -> api.ClientLis
         if epoch and epoch.get_allocation(client):
             row.state = "member"
         row.certificate_expires_at = entry.get_expiry()
+        if profile := profiles.get(client):
+            row.release, row.task_digest = profile.release, profile.task_digest
+            row.protocol_version = profile.protocol_version
         if activity := activities.get(client):
             row.waited_s, row.uploaded_bytes, row.downloaded_bytes = msgspec.structs.astuple(activity)
         if not entry.serials:

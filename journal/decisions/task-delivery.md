@@ -1,0 +1,32 @@
+# Task delivery and clinic policies
+
+## Problem
+
+A trial of 0.4.0 as a buyer concluded "not for 900 clinics": every experiment meant copying code to every host, and a clinic had no say in what leaves it.
+
+## Options
+
+| Question | Option | Result |
+| --- | --- | --- |
+| Archive | tar or zip | Links, modes, times and compression each need a check, and times make the digest differ between equal directories. |
+| | A list of paths and sizes, then the bytes | Chosen. Only the paths need a check, and the frames are compressed anyway. |
+| Signature | Inside the archive | A client would download up to 1 GiB before it could refuse, and each `[task]` value would need another archive. |
+| | In the run's settings, over the digest, `training.task`, `[task]` and the declared row | Chosen. The approval id is the hash of that statement, since an ECDSA signature differs each time. |
+| | Also over the run id | It would stop a replica from announcing an old package. Rejected: the leader chooses the id of a failed trial's successor. |
+| What a sample sends, before the approval | Run the code at the clinic | That is what the approval is meant to prevent. It remains as the explicit `gpsl package check`. |
+| | The operator measures and signs it, and the client enforces it | Chosen |
+| Where the value limit applies | On each outgoing message | Every new message with rows would need it too. `RowPart` was added on the same day. |
+| | In the engine, where layouts are measured and passes end | Chosen |
+| Download | Within a session | A session needs the proof of the code, which needs the package. |
+| | From the leader before `Join`, through the pacer, by offset | Chosen. Followers would add bandwidth, but only the leader can keep a download from counting towards a timeout. |
+| Extracted files | Keep them between processes | The Task may write there, so each start would need a comparison. |
+| | Verify the archive and extract it in each process | Chosen |
+| A clinic's closed hours | Reset its timers | A timeout longer than a daily period would never expire. |
+| | Suspend its timers | Chosen |
+
+## Wrong guesses
+
+- A follower was assumed to have a committed entry's blobs. The deterministic simulation found one, within 25 seeds, that had applied `StartRun` without the package.
+  It now repeats `Prepare`, and requests a repair only if the blob is damaged.
+- `gpsl reissue` was overlooked at first. A new CA invalidates the signature of a run in progress. Trusting the old one would defeat a reissue after a leak, so `gpsl run sign-task` signs again.
+- The first `sign-task` accepted another `[task]` table: the leader compared ids that it had both computed from the run's own table. The command now compares them.

@@ -1,0 +1,142 @@
+"""The operator's side of Task packages: `--task-dir`, and `gpsl run files`."""
+
+import contextlib
+import hashlib
+import tempfile
+from collections.abc import Iterator
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from gpsl.cli.common import (
+    DEFAULT_TIMEOUT_S,
+    OperatorBundleOption,
+    TimeoutOption,
+    call_leader,
+    load_operator,
+    print_lines,
+    select_run,
+)
+from gpsl.errors import ConfigurationError, GpslError
+
+if TYPE_CHECKING:
+    from gpsl.deployment.operator import Operator
+    from gpsl.settings import DeclaredRow, RunSettings, TaskPackage
+
+
+def write_task_files(
+    output_dir: Annotated[Path, typer.Option(metavar="DIR", help="A directory that does not exist yet.")],
+    bundle: OperatorBundleOption,
+    run_prefix: Annotated[
+        str, typer.Option("--run", metavar="ID", help="A run id or its prefix. Default: the latest run.")
+    ] = "",
+    timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S,
+) -> None:
+    """Write the files of a run's Task package. None of its code runs."""
+    from gpsl.deployment.packages.signing import compute_package_id
+    from gpsl.protocol import operator_messages as api
+
+    operator = load_operator(bundle, timeout_s)
+    run = select_run(call_leader(operator, api.ListRuns(), api.RunList).runs, run_prefix)
+    if run.settings.package is None:
+        raise GpslError(f"run {run.run_id.hex()} was started without --task-dir")
+    write_archive_files(_fetch_archive(operator, run.settings.package), output_dir)
+    print_lines(f"Wrote Task package {compute_package_id(run.settings)} to {output_dir}")
+
+
+def write_archive_files(archive: bytes | memoryview, output_dir: Path) -> None:
+    from gpsl.deployment.packages.archive import extract_archive
+
+    try:
+        output_dir.mkdir(parents=True)  # The extraction would replace an existing directory.
+        extract_archive(archive, output_dir)
+    except OSError as error:
+        raise ConfigurationError(f"cannot create --output-dir {output_dir}: {error.strerror}") from error
+
+
+def pack_task(task_dir: Path, settings: "RunSettings") -> bytes:
+    from gpsl.deployment.packages.packing import pack_directory
+
+    packed = pack_directory(task_dir, settings.training.task)
+    print_lines(f"Packed {packed.file_count:,} files of {task_dir} into {len(packed.archive):,} bytes.")
+    if omitted := packed.omitted_directories:
+        print_lines(
+            f"note: omitted {len(omitted):,} bundles or virtual environments, such as {omitted[0]}",
+            to_stderr=True,
+        )
+    return packed.archive
+
+
+def sign_task(
+    settings: "RunSettings", archive: bytes, row: "DeclaredRow | None", bundle: Path
+) -> "RunSettings":
+    from gpsl.deployment.packages.signing import compute_package_id, sign_package
+    from gpsl.transport.signatures import Signer
+    from gpsl.transport.tls import Credentials
+
+    settings = sign_package(settings, archive, row, Signer(Credentials.from_directory(bundle)))
+    print_lines(f"Signed Task package {compute_package_id(settings)}.")
+    if row:
+        print_lines(f"It declares that each sample sends {row.description}.")
+    else:
+        print_lines("note: without --example-data, it does not declare what a sample sends", to_stderr=True)
+    return settings
+
+
+def measure_row(settings: "RunSettings", data_dir: Path) -> "DeclaredRow":
+    import torch
+
+    from gpsl.client.datasets.dataset_source import DatasetSource
+    from gpsl.client.datasets.sample_loader import SampleLoader
+    from gpsl.client.passes.engine import ClientEngine
+    from gpsl.model.loading import convert_task_errors
+    from gpsl.model.task import ClientContext
+    from gpsl.settings import DeclaredRow
+
+    if not data_dir.is_dir():
+        raise ConfigurationError(f"--example-data {data_dir} is not a directory")
+    engine = ClientEngine(settings, torch.device("cpu"))
+    with convert_task_errors(f"loading --example-data {data_dir}"):
+        dataset = DatasetSource(engine, ClientContext("example", 0, data_dir), 0).load_training_dataset(0)
+        layout = SampleLoader(dataset, engine).layout
+    if layout is None:
+        raise ConfigurationError(f"--example-data {data_dir} has no readable sample")
+    return DeclaredRow(str(layout), layout.value_count)
+
+
+@contextlib.contextmanager
+def install_temporarily(archive: bytes | memoryview, settings: "RunSettings") -> Iterator[None]:
+    """Within the block, the Task is imported from a copy of the archive's files, as on every other host."""
+    from gpsl.deployment.packages.archive import install_archive
+
+    with tempfile.TemporaryDirectory(prefix="gpsl-task-") as directory, contextlib.chdir(directory):
+        install_archive(archive, Path(directory, "task"), settings.training.task)
+        yield
+
+
+def fetch_signed_archive(operator: "Operator", settings: "RunSettings", bundle: Path) -> memoryview:
+    """The signature keeps a replica from running its own code on the operator's host."""
+    from gpsl.deployment.packages.archive import PackageError
+    from gpsl.deployment.packages.signing import verify_signature
+    from gpsl.transport.signatures import Signer
+    from gpsl.transport.tls import Credentials
+
+    assert settings.package
+    try:
+        verify_signature(settings, Signer(Credentials.from_directory(bundle)).authority)
+    except PackageError as error:
+        raise PackageError(
+            f"{error}. For a past run, review the output of `gpsl run files`, and export in that directory "
+            "with --local-task"
+        ) from error
+    return _fetch_archive(operator, settings.package)
+
+
+def _fetch_archive(operator: "Operator", package: "TaskPackage") -> memoryview:
+    from gpsl.deployment.packages.signing import verify_digest
+    from gpsl.protocol import operator_messages as api
+
+    archive = call_leader(operator, api.ReadBlob(package.digest), api.Blob).content
+    verify_digest(package, hashlib.sha256(archive).digest())
+    return archive

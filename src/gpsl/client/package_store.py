@@ -1,0 +1,141 @@
+"""The Task package of a client's current run, and the clinic's approvals.
+
+Under the state directory:
+
+    package/settings.json   `RunSettings` of the latest run whose package is complete
+    package/DIGEST.partial  the leading bytes of the archive, from which a download continues
+    package/DIGEST          the archive. It is not synced, since every use verifies it
+    task/                   its files, which each process of the client extracts anew
+    approved/PACKAGE_ID     an empty file for each approval
+
+Only `approved/` cannot be fetched again. Nothing is downloaded without a valid signature.
+"""
+
+import hashlib
+import shutil
+from pathlib import Path
+
+import msgspec
+from cryptography import x509
+
+from gpsl.client.policy import ClientPolicy, PolicyError
+from gpsl.deployment.packages.archive import install_archive
+from gpsl.deployment.packages.signing import (
+    CorruptPackageError,
+    compute_package_id,
+    verify_digest,
+    verify_signature,
+)
+from gpsl.protocol.package_messages import PackagePart, PackageRequest
+from gpsl.settings import RunSettings, TaskPackage
+from gpsl.storage.files import LocalFileSystem, create_directory, write_file_atomically
+
+MIN_ID_LENGTH = 16
+
+
+class PackageStore:
+    """Implements `gpsl.client.connection.protocol.PackageReceiver`."""
+
+    def __init__(self, state_directory: Path, authority: x509.Certificate, policy: ClientPolicy) -> None:
+        self.task_directory = state_directory / "task"
+        self._directory = state_directory / "package"
+        self._settings_path = self._directory / "settings.json"
+        self._approvals_directory = state_directory / "approved"
+        self._authority = authority
+        self._policy = policy
+        self._download: TaskPackage | None = None
+        self._offset = 0
+
+    def request_package(self, settings: RunSettings) -> PackageRequest | None:
+        """Return the request for what is missing, or None if the run's Task may be loaded."""
+        self._download = None
+        if (package := settings.package) is None:
+            return None
+        self._check_package(settings)
+        archive_path, partial_path = self._get_paths(package)
+        if archive_path.exists():
+            if self.read_settings() != settings:
+                write_file_atomically(self._settings_path, msgspec.json.encode(settings))
+            self._check_approval(settings)
+            return None
+        if not (partial_path.exists() and partial_path.stat().st_size < package.byte_count):
+            shutil.rmtree(self._directory, ignore_errors=True)
+            create_directory(self._directory, 0o700)
+            partial_path.write_bytes(b"")
+        self._download, self._offset = package, partial_path.stat().st_size
+        return PackageRequest(package.digest, self._offset)
+
+    def add_part(self, part: PackagePart) -> bool:
+        """Return whether `part` completes the archive. Parts of an earlier request are ignored."""
+        package = self._download
+        if package is None or (part.digest, part.offset) != (package.digest, self._offset):
+            return False
+        self._download = None  # An error ends the download.
+        archive_path, partial_path = self._get_paths(package)
+        with partial_path.open("ab") as output:
+            self._offset += output.write(part.content[: package.byte_count - self._offset])
+        if self._offset < package.byte_count:
+            self._download = package
+            return False
+        self._read_verified_file(package, partial_path)
+        partial_path.rename(archive_path)
+        return True
+
+    def install_task(self, settings: RunSettings) -> None:
+        """Make the run's package importable. For a run without one, delete that of the previous run."""
+        if settings.package is None:
+            for directory in (self._directory, self.task_directory):
+                shutil.rmtree(directory, ignore_errors=True)
+            return
+        self._check_approval(settings)
+        install_archive(self.read_signed_archive(settings), self.task_directory, settings.training.task)
+
+    def read_signed_archive(self, settings: RunSettings) -> bytes:
+        assert settings.package
+        self._check_package(settings)
+        return self._read_verified_file(settings.package, self._get_paths(settings.package)[0])
+
+    def read_settings(self) -> RunSettings | None:
+        """Return the settings of the latest run whose package is complete."""
+        try:
+            return msgspec.json.decode(self._settings_path.read_bytes(), type=RunSettings)
+        except (FileNotFoundError, msgspec.DecodeError):  # The next announcement writes the file again.
+            return None
+
+    def list_approvals(self) -> list[str]:
+        return sorted(path.name for path in self._approvals_directory.glob("[0-9a-f]*"))
+
+    def add_approval(self, package_id: str) -> None:
+        create_directory(self._approvals_directory)
+        write_file_atomically(self._approvals_directory / package_id, b"")
+
+    def remove_approval(self, package_id: str) -> None:
+        (self._approvals_directory / package_id).unlink()
+        LocalFileSystem(self._approvals_directory).sync("")
+
+    def _check_package(self, settings: RunSettings) -> None:
+        verify_signature(settings, self._authority)
+        self._policy.check_declared_row(settings)
+
+    def _check_approval(self, settings: RunSettings) -> None:
+        package_id = compute_package_id(settings)
+        if self._policy.task_source != "signed" and package_id not in self.list_approvals():
+            raise PolicyError(
+                f"its policy requires the clinic's approval of Task package {package_id}; "
+                "`gpsl package show` on its host describes the package"
+            )
+
+    def _get_paths(self, package: TaskPackage) -> tuple[Path, Path]:
+        """Return the paths of the complete and of the partial archive."""
+        path = self._directory / package.digest.hex()
+        return path, path.with_suffix(".partial")
+
+    def _read_verified_file(self, package: TaskPackage, path: Path) -> bytes:
+        """A corrupt file is deleted, so that the next announcement starts a new download."""
+        content = path.read_bytes() if path.exists() else b""
+        try:
+            verify_digest(package, hashlib.sha256(content).digest())
+        except CorruptPackageError:
+            path.unlink(missing_ok=True)
+            raise
+        return content

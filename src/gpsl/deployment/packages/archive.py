@@ -1,0 +1,120 @@
+"""The archive of a Task package.
+
+Format 1 is `MAGIC`, one frame with a MessagePack list of `ArchiveMember`s, and the members' contents in that
+order. It has no links, modes, times or compression. So equal files give an equal digest, and an extraction
+writes fewer bytes than the archive has.
+"""
+
+import contextlib
+import importlib.util
+import os
+import shutil
+import struct
+import sys
+import unicodedata
+from collections.abc import Collection, Mapping
+from pathlib import Path, PurePosixPath
+from typing import Annotated
+
+import msgspec
+
+from gpsl.errors import ConfigurationError
+from gpsl.settings import split_task_name
+from gpsl.transport.framing import HEADER
+
+MAGIC = b"gpsl task package 1\n"
+MAX_PACKAGE_BYTES = 2**30
+MAX_FILE_COUNT = 10_000
+MAX_PATH_BYTES = 255
+
+
+class PackageError(ConfigurationError):
+    """A package cannot be built, or must not run. The message names no client's data."""
+
+
+class ArchiveMember(msgspec.Struct, frozen=True, array_like=True):
+    path: str
+    byte_count: Annotated[int, msgspec.Meta(ge=0)]
+
+
+def encode_archive(files: Mapping[str, bytes]) -> bytes:
+    """`files` maps each relative path to its content."""
+    paths = sorted(files)
+    _check_paths(paths)
+    index = msgspec.msgpack.encode([ArchiveMember(path, len(files[path])) for path in paths])
+    archive = b"".join([MAGIC, HEADER.pack(len(index)), index, *(files[path] for path in paths)])
+    check_package_size(len(archive), len(paths))
+    return archive
+
+
+def decode_archive(archive: bytes | memoryview) -> dict[str, memoryview]:
+    """Return the content of each file by its relative path, which cannot leave a target directory."""
+    view, offset = memoryview(archive), len(MAGIC) + HEADER.size
+    if view[: len(MAGIC)] != MAGIC:
+        raise PackageError("the Task package has an unknown format; upgrade gpsl on this host")
+    try:
+        (index_bytes,) = HEADER.unpack_from(view, len(MAGIC))
+        members = msgspec.msgpack.decode(view[offset : offset + index_bytes], type=list[ArchiveMember])
+    except (struct.error, msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise PackageError(f"the Task package has an invalid list of files: {error}") from error
+    check_package_size(len(view), len(members))
+    _check_paths([member.path for member in members])
+    files, offset = {}, offset + index_bytes
+    for member in members:
+        files[member.path] = view[offset : offset + member.byte_count]
+        offset += member.byte_count
+    if offset != len(view):
+        raise PackageError(f"the Task package has {len(view):,} bytes, but its files need {offset:,}")
+    return files
+
+
+def extract_archive(archive: bytes | memoryview, directory: Path) -> None:
+    """Replace `directory` with the files of `archive`."""
+    files = decode_archive(archive)
+    with contextlib.suppress(FileNotFoundError):
+        shutil.rmtree(directory)
+    for path, content in files.items():
+        (directory / path).parent.mkdir(parents=True, exist_ok=True)
+        (directory / path).write_bytes(content)
+
+
+def install_archive(archive: bytes | memoryview, directory: Path, task_name: str) -> None:
+    """Extract a verified `archive` to `directory`, the new working directory and first import path."""
+    try:
+        extract_archive(archive, directory := directory.absolute())
+    except OSError as error:
+        raise PackageError(f"cannot extract the Task package: {error.strerror}") from error
+    os.chdir(directory)
+    sys.path.insert(0, str(directory))
+    importlib.invalidate_caches()
+    name = split_task_name(task_name)[0].partition(".")[0]
+    spec = importlib.util.find_spec(name)
+    origin = spec and (spec.origin or next(iter(spec.submodule_search_locations or ()), None))
+    if not (origin and Path(origin).is_relative_to(directory)):
+        raise PackageError(f"an installed module hides the Task package's module {name!r}; rename the latter")
+
+
+def check_package_size(byte_count: int, file_count: int = 0) -> None:
+    if byte_count > MAX_PACKAGE_BYTES:
+        raise PackageError(f"the Task package exceeds the limit of {MAX_PACKAGE_BYTES:,} bytes")
+    if file_count > MAX_FILE_COUNT:
+        raise PackageError(f"the Task package exceeds the limit of {MAX_FILE_COUNT:,} files")
+
+
+def _check_paths(paths: Collection[str]) -> None:
+    """Two paths must also differ on a file system that ignores case."""
+    folded_paths: dict[PurePosixPath, str] = {}
+    for path in paths:
+        if not path.isprintable() or "\\" in path or {"", ".", ".."}.intersection(path.split("/")):
+            raise PackageError(f"the Task package has the unsafe path {path!r}")
+        if len(path.encode()) > MAX_PATH_BYTES:
+            raise PackageError(f"the Task package's path {path[:80]!r}... exceeds {MAX_PATH_BYTES} bytes")
+        folded_path = PurePosixPath(unicodedata.normalize("NFC", path).casefold())
+        if folded_path in folded_paths:
+            raise PackageError(
+                f"the Task package's paths {folded_paths[folded_path]!r} and {path!r} conflict"
+            )
+        folded_paths[folded_path] = path
+    for folded_path, path in folded_paths.items():
+        if parent := next(filter(None, map(folded_paths.get, folded_path.parents)), None):
+            raise PackageError(f"the Task package's paths {parent!r} and {path!r} conflict")

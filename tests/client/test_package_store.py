@@ -1,0 +1,82 @@
+"""A client extracts only a complete, signed package that its policy allows."""
+
+import pytest
+from msgspec.structs import replace
+
+from gpsl.client.package_store import PackageStore
+from gpsl.client.policy import ClientPolicy, PolicyError
+from gpsl.deployment.packages.archive import PackageError, encode_archive
+from gpsl.deployment.packages.signing import CorruptPackageError, compute_package_id
+from gpsl.protocol.package_messages import PackagePart
+from gpsl.settings import DeclaredRow, RunSettings
+from tests.deployment.packages import AUTHORITY, sign_settings
+
+ARCHIVE = encode_archive({"task.py": b"code"})
+
+
+@pytest.fixture
+def settings(tmp_path):
+    return sign_settings(tmp_path, RunSettings(task={"z": 1.0, "a": [2]}), ARCHIVE, DeclaredRow("row", 10))
+
+
+def open_store(directory, task_source="signed", **limits):
+    return PackageStore(directory / "state", AUTHORITY, ClientPolicy(task_source, **limits))
+
+
+def download_archive(store, settings, content=ARCHIVE):
+    request = store.request_package(settings)
+    return store.add_part(PackagePart(request.digest, request.offset, memoryview(content)[request.offset :]))
+
+
+def test_download_continues_after_a_restart_and_ignores_repeated_parts(tmp_path, settings):
+    assert not download_archive(open_store(tmp_path), settings, ARCHIVE[:7])
+    store = open_store(tmp_path)
+    assert store.request_package(settings).offset == 7
+    assert not store.add_part(PackagePart(settings.package.digest, 0, memoryview(ARCHIVE)))
+    assert download_archive(store, settings)
+    assert store.request_package(settings) is None
+    assert store.read_signed_archive(store.read_settings()) == ARCHIVE
+
+
+def test_tampered_archive_is_deleted_and_never_extracted(tmp_path, settings):
+    store, tampered = open_store(tmp_path), ARCHIVE.replace(b"code", b"edit")
+    with pytest.raises(CorruptPackageError):
+        download_archive(store, settings, tampered)
+    assert download_archive(store, settings)
+    (tmp_path / "state" / "package" / settings.package.digest.hex()).write_bytes(tampered)
+    with pytest.raises(CorruptPackageError):
+        store.install_task(settings)
+    assert not store.task_directory.exists() and store.request_package(settings).offset == 0
+
+
+def test_changed_table_or_forbidden_row_is_refused_before_the_download(tmp_path, settings):
+    with pytest.raises(PackageError, match="no valid signature"):
+        open_store(tmp_path).request_package(replace(settings, task={}))
+    with pytest.raises(PolicyError, match="max_values_per_sample = 9, but each sample would send 10"):
+        open_store(tmp_path, max_values_per_sample=9).request_package(settings)
+    assert not (tmp_path / "state").exists()
+
+
+def test_approval_covers_one_task_table_until_it_is_revoked(tmp_path, settings):
+    store = open_store(tmp_path, "approved")
+    assert download_archive(store, settings)
+    store.add_approval(compute_package_id(settings))
+    assert store.request_package(settings) is None
+    with pytest.raises(PolicyError, match="approval"):
+        store.request_package(sign_settings(tmp_path, RunSettings(), ARCHIVE, settings.package.row))
+    store.remove_approval(compute_package_id(settings))
+    for method in (store.request_package, store.install_task):
+        with pytest.raises(PolicyError, match="approval"):
+            method(settings)
+    assert not store.task_directory.exists()
+
+
+def test_later_run_deletes_the_archive(tmp_path, settings):
+    store, archive_path = open_store(tmp_path), tmp_path / "state" / "package" / settings.package.digest.hex()
+    for start_run in (
+        lambda: store.request_package(sign_settings(tmp_path, RunSettings(), b"other")),
+        lambda: store.install_task(RunSettings()),
+    ):
+        assert download_archive(store, settings) and archive_path.exists()
+        start_run()
+        assert not archive_path.exists()

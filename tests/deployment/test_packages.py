@@ -1,0 +1,134 @@
+"""Packing refuses keys, links and oversized directories, and only an operator's signature is valid."""
+
+import os
+import shutil
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from gpsl.deployment.certificates import CertificateAuthority
+from gpsl.deployment.packages.archive import (
+    MAGIC,
+    MAX_FILE_COUNT,
+    MAX_PACKAGE_BYTES,
+    PackageError,
+    decode_archive,
+    encode_archive,
+    extract_archive,
+    install_archive,
+)
+from gpsl.deployment.packages.packing import pack_directory
+from gpsl.deployment.packages.signing import compute_package_id, verify_signature
+from gpsl.settings import DeclaredRow, RunSettings, TrainingSettings
+from gpsl.transport.framing import HEADER
+from tests.deployment.packages import AUTHORITY, ISSUER, sign_settings
+from tests.model.task_files import write_files
+
+TASK_NAME = "study.task:Task"
+SETTINGS = RunSettings(TrainingSettings(task=TASK_NAME), task={"cut": 2})
+BUNDLE_FILES = {"bundles/operator/bundle.json": "{}", "bundles/operator/key.pem": ISSUER.key_pem.decode()}
+
+
+@pytest.fixture
+def task_directory(tmp_path):
+    write_files(
+        tmp_path / "task", {"study/task.py": "code", "weights/röntgen 1.bin": "weights"} | BUNDLE_FILES
+    )
+    return tmp_path / "task"
+
+
+def test_package_omits_bundles_and_generated_files(task_directory, tmp_path):
+    expected = pack_directory(task_directory, TASK_NAME)
+    assert expected.omitted_directories == ["bundles/operator"]
+    write_files(
+        task_directory, dict.fromkeys([".env", ".git/x", "study/__pycache__/x", "env/pyvenv.cfg"], "x")
+    )
+    assert pack_directory(task_directory, TASK_NAME).archive == expected.archive
+    write_files(target := tmp_path / "target", {"earlier_task.py": ""})
+    extract_archive(expected.archive, target)
+    files = {str(path.relative_to(target)): path.read_text() for path in target.rglob("*.*")}
+    assert files == {"study/task.py": "code", "weights/röntgen 1.bin": "weights"}
+
+
+@pytest.mark.parametrize(
+    ("add_file", "message"),
+    [
+        (lambda path: path.write_bytes(b"notes\n" + ISSUER.key_pem), "private key"),
+        (lambda path: path.with_suffix(".P12").touch(), "private key"),
+        (lambda path: shutil.make_archive(path, "gztar", path.parent / "bundles"), "private key"),
+        (lambda path: shutil.make_archive(path, "zip", path.parent / "bundles"), "private key"),
+        (lambda path: path.symlink_to("study/task.py"), "link"),
+        (lambda path: path.symlink_to("study"), "link"),
+        (os.mkfifo, "special file"),
+        (lambda path: path.touch() or os.truncate(path, MAX_PACKAGE_BYTES + 1), "exceeds the limit"),
+        (lambda path: path.with_name("bundle.json").touch(), "is a bundle"),
+        (lambda path: (path.parent / "study").rename(path), "has no study/task.py"),
+        (lambda path: shutil.rmtree(path.parent), "cannot read"),
+    ],
+)
+def test_unsafe_directory_is_refused(task_directory, add_file, message):
+    add_file(task_directory / "added")
+    with pytest.raises(PackageError, match=message):
+        pack_directory(task_directory, TASK_NAME)
+
+
+@pytest.mark.parametrize(
+    "members",
+    [
+        *([[path, 0]] for path in ("../a", "a/../../b", "", "a//b", "a/.", "a\\b", "a\0", "a\nb", "a" * 256)),
+        [["a", 0], ["a", 0]],
+        [["a", 0], ["A", 0]],
+        [["a", 0], ["a/b", 0]],
+        [["a", 2**40]],
+        [["a", -1], ["b", 1]],
+        [[str(index), 0] for index in range(MAX_FILE_COUNT + 1)],
+        "absolute path",
+    ],
+)
+def test_invalid_archive_writes_nothing(tmp_path, members):
+    index = msgspec.msgpack.encode([[str(tmp_path / "a"), 0]] if members == "absolute path" else members)
+    with pytest.raises(PackageError):
+        extract_archive(MAGIC + HEADER.pack(len(index)) + index, tmp_path / "target")
+    assert not list(tmp_path.iterdir())
+
+
+def test_truncated_archive_is_refused():
+    archive = encode_archive({"a": b"content"})
+    for length in range(len(archive)):
+        with pytest.raises(PackageError):
+            decode_archive(archive[:length])
+
+
+def test_module_that_an_imported_one_hides_is_refused(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.syspath_prepend(tmp_path)
+    with pytest.raises(PackageError, match="hides the Task package's module 'random'"):
+        install_archive(encode_archive({"random.py": b""}), tmp_path / "target", "random:Task")
+
+
+@pytest.mark.parametrize(
+    "options", [{"role": "replica"}, {"role": "client"}, {"issuer": CertificateAuthority.generate()}]
+)
+def test_only_the_clusters_operator_can_sign(tmp_path, options):
+    with pytest.raises(PackageError, match="no valid signature"):
+        verify_signature(sign_settings(tmp_path, SETTINGS, b"archive", **options), AUTHORITY)
+
+
+def test_signature_and_id_cover_the_archive_the_task_its_table_and_the_row(tmp_path):
+    signed = sign_settings(tmp_path, SETTINGS, b"archive", row := DeclaredRow("row", 3))
+    verify_signature(signed, AUTHORITY)
+    assert compute_package_id(signed) == compute_package_id(
+        sign_settings(tmp_path, SETTINGS, b"archive", row)
+    )
+    for changed in (
+        replace(signed, task={"cut": 1}),
+        replace(signed, training=TrainingSettings(task="study.task:Other")),
+        replace(signed, package=replace(signed.package, digest=bytes(32))),
+        replace(signed, package=replace(signed.package, byte_count=8)),
+        replace(signed, package=replace(signed.package, row=None)),
+        replace(signed, package=replace(signed.package, row=DeclaredRow("row", 4))),
+    ):
+        assert compute_package_id(changed) != compute_package_id(signed)
+        with pytest.raises(PackageError, match="no valid signature"):
+            verify_signature(changed, AUTHORITY)

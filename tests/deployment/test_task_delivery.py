@@ -1,0 +1,186 @@
+"""Tasks reach real replicas and clients that have none installed, as far as each clinic's policy allows."""
+
+import json
+import random
+from datetime import UTC, datetime, timedelta
+
+import pytest
+from safetensors.numpy import load_file
+
+from tests.cli.harness import Deployment, run_gpsl, run_gpsl_process, wait_until
+from tests.model.task_files import write_files
+
+TASK_SOURCE = """
+import pathlib
+import torch
+import gpsl
+
+SCALE = float(pathlib.Path("files/scale.txt").read_text())
+
+class DeliveredTask(gpsl.Task):
+    def build_client_model(self):
+        return torch.nn.Linear(2, self.config["width"])
+
+    def build_server_model(self):
+        return torch.nn.Linear(self.config["width"], 2)
+
+    def build_optimizer(self, parameters):
+        return torch.optim.SGD(parameters, 0.01)
+
+    def compute_loss(self, outputs, labels):
+        return torch.nn.functional.mse_loss(outputs, labels)
+
+    def load_dataset(self, client):
+        inputs = torch.rand(24, 2, generator=torch.Generator().manual_seed(len(client.client_id)))
+        return torch.utils.data.TensorDataset(inputs, SCALE * inputs)
+
+    def export_state_dict(self, client_state, server_state):
+        return {__name__: client_state["weight"]}
+"""
+POLICIES = {
+    "approving": 'task_source = "approved"',
+    "limiting": 'task_source = "signed"\nmax_values_per_sample = 6\nmax_mbit_per_s = 100',
+}
+LARGE_FILE = random.Random(0).randbytes(3 * 2**20)
+
+
+def write_task(directory, module_name, source=TASK_SOURCE):
+    write_files(directory / module_name, {f"{module_name}.py": source, "files/scale.txt": "2"})
+    (directory / module_name / f"{module_name}.bin").write_bytes(LARGE_FILE)
+
+
+def list_task_options(deployment, module_name, width):
+    settings = (
+        f'training.task="{module_name}:DeliveredTask"',
+        "training.window_steps=1",
+        f"task.width={width}",
+    )
+    options = [f"--set={setting}" for setting in (*settings, "cluster.departure_timeout_s=12")]
+    return deployment.cluster_file, "--task-dir", deployment.directory / module_name, *options
+
+
+def start_client(deployment, name, further_rules=""):
+    (policy_path := deployment.directory / f"{name}.toml").write_text(f"{POLICIES[name]}\n{further_rules}")
+    deployment.get_data_directory(name).mkdir(parents=True, exist_ok=True)
+    deployment.start_client(
+        name, "--policy", policy_path, "--records-dir", deployment.directory / "records" / name
+    )
+
+
+def format_hours(delay):
+    """Return the rules for one hour a day, which begins after `delay`."""
+    start = datetime.now(UTC) + delay
+    return f'time_zone = "UTC"\ntraining_hours = "{start:%T}-{start + timedelta(hours=1):%T}"'
+
+
+def wait_for_problem(deployment, name, text):
+    def has_problem():
+        return text in (deployment.get_status()["leader"] or {}).get("client_problems", {}).get(name, "")
+
+    wait_until(has_problem)
+
+
+def list_extracted_files(deployment, node):
+    return sorted(path.name for path in deployment.get_state_directory(node).glob("task/*.*"))
+
+
+@pytest.mark.slow
+def test_two_tasks_are_delivered_approved_and_trained_through_a_leader_kill(tmp_path):
+    with Deployment(tmp_path, 3, list(POLICIES)) as deployment:
+        run_operator = deployment.run_operator
+        clinic_options = (
+            *("--bundle", deployment.bundles / "clients" / "approving"),
+            *("--state-dir", deployment.get_state_directory("approving")),
+        )
+
+        def wait_for_package():
+            wait_for_problem(deployment, "approving", "requires the clinic's approval")
+            return json.loads(run_gpsl("package", "show", "--json", *clinic_options).stdout)
+
+        for replica in range(3):
+            deployment.start_replica(replica)
+        for name in POLICIES:
+            start_client(deployment, name)
+        for module_name in ("first", "second"):
+            write_task(tmp_path, module_name)
+        deployment.wait_for_leader()
+        options = *list_task_options(deployment, "first", 4), "--example-data", tmp_path, "--pause-at", 3
+        output = deployment.run_operator_process("run", "start", *options).stdout
+        package = wait_for_package()
+        assert package["package_id"] in output and package["declared_row"]["value_count"] == 6
+        assert [file["path"] for file in package["files"]] == ["files/scale.txt", "first.bin", "first.py"]
+        assert "sends activations float32[4]" in run_gpsl("package", "show", *clinic_options).stdout
+        assert list_extracted_files(deployment, "approving") == []
+        run_gpsl("package", "approve", package["package_id"][:16], *clinic_options)
+        run_operator("run", "wait", "--step", 3)
+        deployment.kill_node(killed_replica := deployment.wait_for_leader())
+        run_operator("run", "resume")
+        assert "finished, step 6" in run_operator("run", "wait").stdout
+        first_run_id = deployment.get_status()["run"]["run_id"]
+
+        # This package declares no row, so the limit applies once the client has measured the cut.
+        run_operator("run", "start", *list_task_options(deployment, "second", 5), "--no-check")
+        wide_id = wait_for_package()["package_id"]
+        output = run_gpsl_process("package", "check", wide_id, *clinic_options, exit_code=None).stdout
+        assert "sends activations float32[5]" in output
+        wait_for_problem(
+            deployment, "limiting", "max_values_per_sample = 6, but each sample would send 7 values"
+        )
+        assert deployment.get_status()["run"]["committed_steps"] == 0
+        run_operator("run", "stop")
+        run_operator("run", "start", *list_task_options(deployment, "second", 3), "--no-check")
+        run_gpsl("package", "approve", wide_id, *clinic_options)
+        package = wait_for_package()
+        assert not package["is_approved"], "the approval of another [task] table applies"
+        run_gpsl("package", "approve", package["package_id"], *clinic_options)
+        assert "finished, step 6" in run_operator("run", "wait").stdout
+        for node in (deployment.wait_for_leader(), *POLICIES):
+            assert list_extracted_files(deployment, node) == ["second.bin", "second.py"]
+
+        deployment.start_replica(killed_replica)
+        wait_until(lambda: list_extracted_files(deployment, killed_replica) == ["second.bin", "second.py"])
+        run_operator("audit", "--bundle", deployment.bundles / "operator", "--records", tmp_path / "records")
+        deployment.run_operator_process("export", "--run", first_run_id, "--output", tmp_path / "model")
+        assert load_file(tmp_path / "model")["first"].shape == (4, 2)
+        run_operator("run", "files", "--run", first_run_id, "--output-dir", tmp_path / "copy")
+        assert (tmp_path / "copy" / "first.bin").read_bytes() == LARGE_FILE
+
+
+@pytest.mark.slow
+def test_missing_dependency_is_named_and_a_run_outlasts_its_ca(tmp_path, monkeypatch):
+    write_task(tmp_path, "first", f"import dependency\n{TASK_SOURCE}")
+    with Deployment(tmp_path, 1, ["limiting"]) as deployment:
+        run_operator, options = deployment.run_operator, list_task_options(deployment, "first", 4)
+
+        def start_nodes(further_rules=""):
+            monkeypatch.setenv("PYTHONPATH", str(tmp_path / "replica-modules"))
+            deployment.start_replica(0)
+            monkeypatch.setenv("PYTHONPATH", str(tmp_path / "client-modules"))
+            start_client(deployment, "limiting", further_rules)
+            deployment.wait_for_leader()
+
+        start_nodes()
+        error = run_operator("run", "start", *options, "--no-check", "--wait", exit_code=1).stderr
+        assert "replica 0: " in error and "No module named 'dependency'" in error
+        write_files(tmp_path / "replica-modules", {"dependency.py": ""})
+        run_operator("run", "resume", "--pause-at", 1)
+        wait_for_problem(deployment, "limiting", "its host lacks the Python module 'dependency'")
+        write_files(tmp_path / "client-modules", {"dependency.py": ""})
+        run_operator("run", "wait", "--step", 1)
+
+        run_operator("reissue", "--output-dir", tmp_path / "new-bundles")
+        deployment.terminate_nodes(0, "limiting")
+        deployment.bundles = tmp_path / "new-bundles"
+        start_nodes(format_hours(timedelta(hours=1)))
+        wait_until(lambda: "gpsl run sign-task" in deployment.get_status()["replicas"][0]["problem"])
+        other_options = list_task_options(deployment, "first", 3)
+        assert (
+            "differs from the run's" in run_operator("run", "sign-task", *other_options, exit_code=1).stderr
+        )
+        run_operator("run", "sign-task", *options)
+        run_operator("run", "resume")
+        wait_for_problem(deployment, "limiting", "outside its policy's training_hours until")
+        assert deployment.get_status()["run"]["committed_steps"] == 1
+        deployment.terminate_nodes("limiting")
+        start_client(deployment, "limiting", format_hours(timedelta(seconds=8)))
+        assert "finished, step 3" in run_operator("run", "wait").stdout
