@@ -12,7 +12,7 @@ from gpsl.client.datasets.sample_list import SAMPLE_LISTS_DIRECTORY_NAME, read_s
 from gpsl.client.records import read_client_names, read_sample_records, read_withdrawals
 from gpsl.client.validation.split_store import SPLIT_HISTORIES_DIRECTORY_NAME
 from gpsl.errors import DataError
-from gpsl.ledger.chain import LINK_BYTES, ChainFile
+from gpsl.ledger.chain import ChainFile, encode_link
 from gpsl.ledger.commands import Withdrawal
 from tests.cli.image_task import write_clinic, write_labels
 from tests.client.test_sample_identity import (
@@ -29,7 +29,7 @@ RUN_NAME = bytes(16).hex()
 def test_deleted_records_directory_is_created_again(tmp_path, caplog):
     worker = start_worker(tmp_path, load_dataset=lambda _: NumberedSamples(range(10)))
     allocation, run_directory = open_epoch(worker, 0), tmp_path / "records" / RUN_NAME
-    worker.chain.write_links(0, bytes(LINK_BYTES))
+    worker.chain.append_links(0, encode_link(bytes(16), 0, 0, bytes(32), bytes(32)))
     request_rows(worker, allocation, [0])
     shutil.rmtree(tmp_path / "records")
     worker.record_withdrawal(Withdrawal(1, 2, 3))

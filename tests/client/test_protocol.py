@@ -9,6 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from gpsl.client.connection import runner
+from gpsl.client.connection.chain import ClientChain
 from gpsl.client.connection.protocol import ClientProtocol
 from gpsl.errors import ConfigurationError
 from gpsl.ledger.chain import ChainError, read_link
@@ -20,7 +21,7 @@ from gpsl.settings import RunSettings, TrainingSettings
 from gpsl.transport.key_agreement import MaskingKey
 from gpsl.transport.tls import Credentials
 from tests.consensus.replica_sets import build_set
-from tests.ledger.chains import RUN_ID, build_chain, get_weights
+from tests.ledger.chains import RUN_ID, MemorySegments, build_chain, get_weights
 
 LEADER = 0
 MASKING_KEY = MaskingKey(bytes(32), b"")
@@ -33,7 +34,10 @@ class Client:
 
     def __init__(self, leader_link_count=5):
         self.sent_messages, self.jobs, self.failures = [], [], []
-        self.worker = Mock(fingerprint=bytes(32), chain=build_chain(SEEN_LINK_COUNT))
+        self.history = build_chain(SEEN_LINK_COUNT)
+        self.worker = Mock(
+            fingerprint=bytes(32), chain=ClientChain(RUN_ID, MemorySegments(chain=self.history))
+        )
         self.protocol = ClientProtocol("0", self, Mock(own_key=MASKING_KEY))
         self.receive_message(wire.Announcement(1, RUN_ID, RunSettings(), 0, leader_link_count))
 
@@ -64,7 +68,7 @@ class Client:
         (failure,) = self.failures
         assert isinstance(failure, ChainError) and cause in str(failure)
         assert self.sent_messages[-1] == wire.Problem(str(failure))
-        assert self.worker.chain.content == build_chain(SEEN_LINK_COUNT).content
+        assert self.history.content == build_chain(SEEN_LINK_COUNT).content
         assert not self.jobs
 
 
@@ -94,11 +98,11 @@ def test_leader_that_extends_the_chain_is_served(first_index, build_request):
     client = Client()
     client.receive_message(build_chain_update(first_index))
     client.receive_message(build_request(4, get_weights(4)))
-    chain_hash = read_link(client.worker.chain, SEEN_LINK_COUNT - 1).chain_hash
+    chain_hash = read_link(client.history, SEEN_LINK_COUNT - 1).chain_hash
     assert client.sent_messages == [
         wire.Join(1, RUN_ID, bytes(32), SEEN_LINK_COUNT, chain_hash, MASKING_KEY, 0)
     ]
-    assert client.worker.chain.content == build_chain(5).content
+    assert client.history.content == build_chain(5).content
     assert len(client.jobs) == 1 and not client.failures
 
 
@@ -106,7 +110,7 @@ def test_full_disk_at_the_chain_is_an_outage_that_the_next_session_ends(monkeypa
     client = Client()
     client.reconnect = lambda _: client.receive_message(client.protocol.announcement)
     with monkeypatch.context() as patch:
-        patch.setattr(client.worker.chain, "write_links", Mock(side_effect=OSError(errno.ENOSPC, "full")))
+        patch.setattr(client.history, "write_links", Mock(side_effect=OSError(errno.ENOSPC, "full")))
         client.receive_message(build_chain_update(SEEN_LINK_COUNT))
         client.receive_message(build_forward_request(4, get_weights(4)))
     _, problem = client.sent_messages

@@ -22,7 +22,7 @@ from gpsl.client.worker import ClientWorker
 from gpsl.data import image_dataset, image_files
 from gpsl.data.image_files import load_image
 from gpsl.errors import DataError
-from gpsl.ledger.chain import LINK_BYTES, MAGIC
+from gpsl.ledger.chain import LINK_BYTES, MAGIC, encode_link
 from gpsl.ledger.commands import Allocation
 from gpsl.model.task import ClientContext
 from gpsl.model.tensors import WeightsCodec
@@ -306,5 +306,5 @@ sys.exit("sympy" in sys.modules)
 def test_a_deployed_client_syncs_the_links_that_it_receives(tmp_path, monkeypatch):
     worker, synced_sizes = start_worker(tmp_path, syncs_records=True), []
     monkeypatch.setattr("os.fdatasync", lambda descriptor: synced_sizes.append(os.fstat(descriptor).st_size))
-    worker.chain.write_links(0, bytes(LINK_BYTES))
+    worker.chain.append_links(0, encode_link(bytes(16), 0, 0, bytes(32), bytes(32)))
     assert synced_sizes == [len(MAGIC) + LINK_BYTES]

@@ -15,7 +15,7 @@ from gpsl.audit.replay.epoch_replay import UINT32
 from gpsl.client.datasets.sample_list import is_digest_of_ids, read_sample_ids
 from gpsl.client.records import CHAIN_FILE_NAME, merge_revisions, read_sample_records, read_withdrawals
 from gpsl.errors import GpslError
-from gpsl.ledger.chain import ChainFile, Link, count_valid_links, decode_links
+from gpsl.ledger.chain import ChainFile, find_attempt_starts, find_first_invalid_link
 from gpsl.storage.records import RECORD_HEADER, iterate_records
 
 MAX_SIMILAR_IDS = 5
@@ -127,12 +127,13 @@ def _find_similar_ids(sample_id: str, ids: list[str]) -> Iterator[str]:
 def _search_run(
     directory: Path, find_index: Callable[[str, int, bytes], tuple[int | None, bool]]
 ) -> Iterator[SampleUse]:
-    links = _read_valid_links(directory)
+    link_count, attempt_starts = _read_history(directory)
     files = list(read_sample_records(directory))
     records = (record for _, file_records in files for record in file_records)
     for record in merge_revisions(records, read_withdrawals(directory)):
-        is_committed = record.window + 1 < len(links)
-        if is_committed and links[record.window + 1].attempt != record.attempt:
+        is_committed = record.window + 1 < link_count
+        start_count = bisect.bisect_left(attempt_starts, (record.window + 2,))
+        if is_committed and attempt_starts[start_count - 1][1] != record.attempt:
             continue
         offsets, indices = np.frombuffer(record.offsets, UINT32), np.frombuffer(record.indices, UINT32)
         stop = 0
@@ -146,9 +147,10 @@ def _search_run(
                 yield SampleUse(directory.name, step, epoch, is_committed, is_dataset_index)
 
 
-def _read_valid_links(directory: Path) -> list[Link]:
+def _read_history(directory: Path) -> tuple[int, tuple[tuple[int, int], ...]]:
+    """Return the number of valid links in the client's history, and their `ChainPrefix.attempt_starts`."""
     if not (directory / CHAIN_FILE_NAME).exists():
-        return []
+        return 0, ()
     chain = ChainFile(directory / CHAIN_FILE_NAME)
-    links = chain.read_links(0, chain.get_link_count())
-    return list(decode_links(links))[: count_valid_links(bytes.fromhex(directory.name), links)]
+    link_count = find_first_invalid_link(chain, bytes.fromhex(directory.name))
+    return link_count, find_attempt_starts(chain, link_count)

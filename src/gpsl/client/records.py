@@ -1,7 +1,8 @@
 """A client's own record of the samples that it loaded: the evidence for an audit.
 
 A records directory has one subdirectory for each run, named by the run id in hexadecimal:
-- `chain`: the commits that the client saw (`gpsl.ledger.chain`).
+- `chain`: the commits that the client saw, without gaps (`gpsl.ledger.chain`).
+- `chain-head`: the newest commits, while `chain` lacks some before them (`gpsl.client.connection.chain`).
 - `samples-NNNNNN`: one file for each start of the client, with a `RecordsHeader` and then `SampleRecord`s,
   framed by `gpsl.storage.records`. Format 1 lacks the last three fields of a record.
 - `uploads-NNNNNN`: see `gpsl.client.upload_records`.
@@ -24,11 +25,11 @@ from typing import BinaryIO, TypeVar
 import msgspec
 import numpy as np
 
+from gpsl.client.connection.chain import HISTORY_NAME, ClientChain
 from gpsl.errors import GpslError
-from gpsl.ledger.chain import MAGIC, ChainFile
 from gpsl.ledger.commands import Withdrawal
 from gpsl.ledger.layout import RowType
-from gpsl.storage.files import LocalFileSystem, create_directory, write_file_atomically
+from gpsl.storage.files import LocalFileSystem, create_directory
 from gpsl.storage.records import encode_record, iterate_records
 
 logger = logging.getLogger(__name__)
@@ -36,7 +37,7 @@ logger = logging.getLogger(__name__)
 RECORDS_FORMAT_VERSION = 2
 MAX_RECORDED_LABEL_BYTES = 1024
 MAX_HEADER_BYTES = 4096
-CHAIN_FILE_NAME = "chain"
+CHAIN_FILE_NAME = HISTORY_NAME
 RECORDS_DIRECTORY_NAME = "records"
 SAMPLE_FILE_PREFIX = "samples"
 UPLOAD_FILE_PREFIX = "uploads"
@@ -116,15 +117,12 @@ class RecordWriter:
         self._file = file
 
 
-def restore_run_directory(run_directory: Path, chain: ChainFile, is_synced: bool) -> ChainFile:
-    """Create a directory again that was deleted or moved while `chain` was open, and return the new chain."""
+def restore_run_directory(run_directory: Path, chain: ClientChain) -> None:
+    """Create a directory again that was deleted or moved while `chain` was open."""
     logger.warning("%s was deleted or moved; an audit needs the earlier records too", run_directory)
     create_directory(run_directory.parent, 0o700)
     create_directory(run_directory)
-    write_file_atomically(
-        run_directory / CHAIN_FILE_NAME, MAGIC + chain.read_links(0, chain.get_link_count())
-    )
-    return ChainFile(run_directory / CHAIN_FILE_NAME, is_writable=True, is_synced=is_synced)
+    chain.restore_segments()
 
 
 def read_sample_records(run_directory: Path) -> Iterator[tuple[RecordsHeader, list[SampleRecord]]]:

@@ -9,6 +9,8 @@ from typing import Any
 import numpy as np
 import torch
 
+from gpsl.client.chain_files import ChainFiles
+from gpsl.client.connection.chain import ClientChain
 from gpsl.client.connection.protocol import Computation, WindowJob
 from gpsl.client.datasets.boundary_samples import BorrowedSamples
 from gpsl.client.datasets.dataset_source import DatasetSource
@@ -49,7 +51,6 @@ from gpsl.client.validation.split_store import SplitStore
 from gpsl.client.validation.validation_pass import ValidationPass
 from gpsl.data.pixel_digests import ImageSize
 from gpsl.errors import DataError
-from gpsl.ledger.chain import ChainFile
 from gpsl.ledger.commands import Allocation, Withdrawal
 from gpsl.ledger.layout import RowType
 from gpsl.model.loading import convert_task_errors
@@ -82,8 +83,9 @@ class ClientWorker:
         self._previous_run_id = announcement.previous_run_id
         write_previous_run_id(run_directory, self._previous_run_id)  # Opening the chain syncs the directory.
         self.fingerprint = engine.fingerprint
-        self.chain = ChainFile(run_directory / CHAIN_FILE_NAME, is_writable=True, is_synced=syncs_records)
-        self.chain.truncate_invalid_suffix(announcement.run_id)
+        self.chain = ClientChain(
+            announcement.run_id, ChainFiles(run_directory, announcement.run_id, syncs_records)
+        )
         self._sealed_labels = SealedLabels(run_directory)
         self._engine = engine
         self._announcement = announcement
@@ -114,7 +116,7 @@ class ClientWorker:
             self._epochs.adopt_epochs(previous._epochs)
 
     def take_inventory(self, request: wire.InventoryRequest) -> wire.Inventory:
-        return self._inventory.take_inventory(request, max(self.chain.get_link_count() - 1, 0))
+        return self._inventory.take_inventory(request, max(self.chain.link_count - 1, 0))
 
     def check_allocation(self, allocation: Allocation) -> None:
         self._epochs.check_allocation(allocation)
@@ -126,7 +128,7 @@ class ClientWorker:
 
     def _restore_records(self) -> None:
         if not (self._run_directory / CHAIN_FILE_NAME).exists():
-            self.chain = restore_run_directory(self._run_directory, self.chain, self._syncs_records)
+            restore_run_directory(self._run_directory, self.chain)
             write_previous_run_id(self._run_directory, self._previous_run_id)
 
     def upload_rows(self, request: wire.RowRequest, link_count: int) -> Computation:

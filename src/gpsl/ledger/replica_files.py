@@ -13,7 +13,7 @@ import msgspec
 
 from gpsl.consensus.log_segments import read_entries
 from gpsl.errors import GpslError
-from gpsl.ledger.chain import MAGIC, ChainFile, decode_links, encode_link, read_link
+from gpsl.ledger.chain import HASH_BYTES, MAGIC, ChainFile, encode_link, read_link
 from gpsl.ledger.commands import CommitWindow, InitializeRun, decode_record
 from gpsl.ledger.state import ClusterState
 from gpsl.storage.files import LocalFileSystem, create_directory, write_file_atomically
@@ -41,18 +41,23 @@ class ReplicaFiles:
 
     def rebuild_chain(self, run_id: bytes, first_index: int, last_index: int) -> None:
         """The run starts at log entry `first_index`. A new file avoids a bad sector of the old one."""
-        content, chain_hash, step_count = bytearray(MAGIC), run_id, 0
-        for entry in read_entries(self.consensus_directory, first_index, last_index):
-            command = decode_record(entry.payload).command if entry.payload else None
-            if isinstance(command, InitializeRun | CommitWindow):
-                attempt, entry_digest = 0, hashlib.sha256(entry.payload).digest()
-                if isinstance(command, CommitWindow):
-                    attempt, step_count = command.attempt, step_count + command.step_count
-                link = encode_link(chain_hash, step_count, attempt, command.weights_digest, entry_digest)
-                chain_hash = next(decode_links(link)).chain_hash
-                content += link
         create_directory(self.chains_directory, 0o700)
-        write_file_atomically(self.get_chain_path(run_id), bytes(content))
+        temporary_path, chain_hash, step_count = self.chains_directory.with_name(".chain.tmp"), run_id, 0
+        try:
+            with temporary_path.open("wb") as file:
+                file.write(MAGIC)
+                for entry in read_entries(self.consensus_directory, first_index, last_index):
+                    command = decode_record(entry.payload).command if entry.payload else None
+                    if isinstance(command, InitializeRun | CommitWindow):
+                        attempt, digest = 0, hashlib.sha256(entry.payload).digest()
+                        if isinstance(command, CommitWindow):
+                            attempt, step_count = command.attempt, step_count + command.step_count
+                        link = encode_link(chain_hash, step_count, attempt, command.weights_digest, digest)
+                        chain_hash = link[-HASH_BYTES:]
+                        file.write(link)
+            temporary_path.replace(self.get_chain_path(run_id))  # The next snapshot syncs it.
+        finally:
+            temporary_path.unlink(missing_ok=True)
 
     def save_snapshot(self, snapshot: bytes) -> None:
         try:
@@ -93,9 +98,8 @@ class ReplicaFiles:
         entry = next(read_entries(self.consensus_directory, state.applied_index, state.applied_index))
         if entry.term_id != (term_id := (state.applied_term, state.applied_term_nonce)):
             raise GpslError(f"log entry {entry.index} has term and nonce {entry.term_id}, not {term_id}")
-        if (run := state.run) and run.link_count:
+        if (run := state.run) and run.link_count:  # A gateway verifies the earlier links that it reads.
             chain = ChainFile(self.get_chain_path(run.run_id), is_writable=True)
-            chain.truncate_invalid_suffix(run.run_id)
             if (
                 chain.get_link_count() < run.link_count
                 or read_link(chain, run.link_count - 1).chain_hash != run.chain_hash

@@ -63,6 +63,8 @@ class RunState(msgspec.Struct):
     is_exact: bool = True
     """Whether every committed step had no deferred client, and updated a trainable client half at once."""
     link_count: int = 0
+    chain_leaves: bytes = b""
+    """The leaves of the chain's Merkle tree. A gateway proves links with them, and checks its file."""
     weights_digests: list[bytes] = []
     """The versions of the client-side weights, from that of the first planned window to the newest."""
     state_digest: bytes = b""

@@ -14,6 +14,7 @@ from msgspec import Meta
 from gpsl.consensus.replica_set import ReplicaSet
 from gpsl.ledger.commands import Allocation, Withdrawal
 from gpsl.ledger.layout import Layout
+from gpsl.protocol.chain_messages import ChainProof, HistoryRequest
 from gpsl.protocol.fixed_point import GradientFormat
 from gpsl.protocol.package_messages import PackagePart, PackageRequest
 from gpsl.protocol.signed_revocations import SignedRevocations
@@ -536,6 +537,7 @@ ClientMessage = (
     | UploadOffer
     | CancelUploads
     | PackageRequest
+    | HistoryRequest
     | WindowReply
     | RowReply
     | ClientEvent
@@ -563,6 +565,7 @@ GatewayMessage = (
     | UploadGrant
     | ChainUpdate
     | PackagePart
+    | ChainProof
     | ForwardRequest
     | RowRequest
     | GradientRows

@@ -15,7 +15,7 @@ from collections import Counter
 from collections.abc import Awaitable, Callable, Iterator
 from pathlib import Path
 
-from gpsl.client.records import CHAIN_FILE_NAME
+from gpsl.client.connection.chain import HEAD_NAME, HISTORY_NAME
 from gpsl.deployment.bundle import load_bundle
 from gpsl.deployment.operator import RequestFailedError
 from gpsl.errors import ConfigurationError
@@ -247,7 +247,8 @@ class FaultInjector:
         directory = self._cluster.directory
         for client in clients:
             yield directory.get_client_state(client)
-            yield from (directory.records / str(client)).glob(f"*/{CHAIN_FILE_NAME}")
+            for path in (directory.records / str(client)).glob(f"*/{HISTORY_NAME}"):
+                yield from (path, path.with_name(HEAD_NAME))
 
     def _copy_disks(self, index: int) -> None:
         cluster, directory = self._cluster, self._cluster.directory
@@ -262,8 +263,8 @@ class FaultInjector:
 
     def _replace_disk(self, index: int, fault: Fault, path: Path) -> None:
         if fault.action in ("wipe_disk", "restore_old_disk"):
-            if path.name == CHAIN_FILE_NAME:  # The audit still checks what the client saw.
-                _copy_path(path, path.with_name(f"{CHAIN_FILE_NAME}-before-fault-{index}"))
+            if path.name in (HISTORY_NAME, HEAD_NAME):  # The audit still checks what the client saw.
+                _copy_path(path, path.with_name(f"{path.name}-before-fault-{index}"))
             _copy_path(self._cluster.directory.get_old_copy(index, path), path)
 
 

@@ -15,8 +15,8 @@ from gpsl.protocol.masking import GradientMasker
 from gpsl.training_hours import TrainingHours
 from gpsl.transport.silence import SilenceTimer
 from gpsl.transport.tls import Identity
+from tests.ledger.chains import MemorySegments
 from tests.simulations.cluster.keys import HashKeyAgreement
-from tests.simulations.cluster.transport import MemoryChain
 from tests.simulations.cluster.worker import HashWorker
 
 MAX_JOB_DELAY = 0.01
@@ -36,7 +36,7 @@ class Client:
         self.training_hours = dict(enumerate(simulation.scenario.client_hours)).get(index, "")
         self.unreadable_indices = set()
         self.saved_sample_counts = set()
-        self.chains = defaultdict(lambda: MemoryChain(self.check_writable))
+        self.chains = defaultdict(lambda: MemorySegments(self.check_writable))
         self.is_disk_full = False
         self.disk_number = 0
         self.has_outage = self.has_had_outage = False

@@ -6,10 +6,11 @@ from collections import defaultdict
 
 from gpsl.consensus.log_segments import scan_log
 from gpsl.ledger import commands
-from gpsl.ledger.chain import decode_links
+from gpsl.ledger.chain import decode_links, get_block_start
 from gpsl.ledger.commands import Allocation
 from gpsl.protocol import client_messages as wire
 from gpsl.protocol import operator_messages as api
+from gpsl.protocol.chain_messages import ConsistencyProof, ProvenLinks
 from gpsl.replica.coordinator.membership.timeouts import get_departure_limit_s
 from gpsl.storage.blobs import BlobError, load_blob
 from tests.simulations.cluster import model
@@ -76,6 +77,14 @@ class History:
                     for index, link in enumerate(decode_links(message.links), message.first_index):
                         self._check_link(run_id, index, link)
                         link_count = index + 1
+                case ConsistencyProof():
+                    self._coverage["consistency proofs"] += 1
+                    link_count = get_block_start(message.block_count)
+                    self._get_committed_run(run_id, link_count - 1)
+                case ProvenLinks():
+                    self._coverage[f"messages with links: {type(message).__name__}"] += bool(message.links)
+                    for index, link in enumerate(decode_links(message.links), message.first_index):
+                        self._check_link(run_id, index, link)
                 case wire.ForwardRequest():
                     require(message.weights != weights, f"client {client} gets unchanged weights again")
                     self._coverage["requests without weights"] += not message.weights

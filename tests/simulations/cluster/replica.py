@@ -14,17 +14,18 @@ from gpsl.protocol import operator_messages as api
 from gpsl.replica.coordinator.core import TICK_INTERVAL_S, Coordinator
 from gpsl.replica.coordinator.membership.certificates import CertificateTracker
 from gpsl.replica.gateway.core import Gateway
+from gpsl.replica.gateway.history_queue import Timers
 from gpsl.replica.gateway.pacing import Pacer
 from gpsl.replica.messages import gateway_messages as local
 from gpsl.replica.messages.trainer_messages import EndEvaluation, TrainerHeartbeat
 from gpsl.replica.trainer.process import HEARTBEAT_INTERVAL_S
 from gpsl.storage.files import StorageError
 from gpsl.transport.shared_buffer import build_blob
+from tests.ledger.chains import MemoryChain
 from tests.simulations.cluster.keys import encode_certificate
 from tests.simulations.cluster.trainer import HashTrainer
 from tests.simulations.cluster.transport import (
     MemoryArena,
-    MemoryChain,
     Stream,
     build_connection,
     copy_message,
@@ -92,6 +93,7 @@ class GatewayProcess:
             replica.arena,
             pacer,
             read_blob_range=replica.read_blob_range,
+            timers=Timers(replica.get_time, self.process.schedule),
         )
         self._replica = replica
         self._index = index

@@ -8,7 +8,6 @@ from collections import deque
 import msgspec
 import numpy as np
 
-from gpsl.ledger.chain import LINK_BYTES
 from gpsl.protocol import client_messages as wire
 
 BACKLOG_BYTES = 2**30
@@ -129,25 +128,3 @@ class MemoryArena:
 
     def free_pages(self, offset, byte_count):
         self.view_bytes(offset, byte_count)[:] = 0
-
-
-class MemoryChain:
-    """Implements `gpsl.ledger.chain.ChainStore`."""
-
-    def __init__(self, check_writable=lambda: None):
-        self.content = bytearray()
-        self._check_writable = check_writable
-
-    def read_links(self, first_index, link_count):
-        return bytes(self.content[first_index * LINK_BYTES : (first_index + link_count) * LINK_BYTES])
-
-    def write_links(self, first_index, links):
-        assert first_index <= self.get_link_count(), f"link {first_index} is written after a gap"
-        self._check_writable()
-        self.content[first_index * LINK_BYTES : first_index * LINK_BYTES + len(links)] = links
-
-    def get_link_count(self):
-        return len(self.content) // LINK_BYTES
-
-    def truncate_randomly(self, random):
-        del self.content[random.randint(0, self.get_link_count()) * LINK_BYTES :]

@@ -6,6 +6,7 @@ import struct
 
 from msgspec.structs import replace
 
+from gpsl.client.connection.chain import ClientChain
 from gpsl.client.datasets.sample_list import SampleListChangedError
 from gpsl.errors import TaskError
 from gpsl.protocol import client_messages as wire
@@ -23,7 +24,7 @@ class HashWorker:
     fingerprint = model.FINGERPRINT
 
     def __init__(self, client, announcement):
-        self.chain = client.chains[announcement.run_id]
+        self.chain = ClientChain(announcement.run_id, client.chains[announcement.run_id])
         self._client = client
         self._index = announcement.client_index
         self._seed = announcement.settings.training.get_order_seed()

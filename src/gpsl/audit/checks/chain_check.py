@@ -6,22 +6,28 @@ import os
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 
-import numpy as np
-
 from gpsl.audit.replay import segments
 from gpsl.audit.replay.history import History
 from gpsl.audit.result import Findings
 from gpsl.client.records import CHAIN_FILE_NAME, SampleRecord, get_previous_run_path
 from gpsl.client.upload_records import UploadRecord
-from gpsl.ledger.chain import LINK_BYTES, MAGIC, count_valid_links, decode_links
+from gpsl.ledger.chain import (
+    HASH_BYTES,
+    LINK_BYTES,
+    WEIGHTS_DIGEST_SLICE,
+    ChainError,
+    ChainFile,
+    count_valid_links,
+    iterate_pages,
+)
 
 
 def measure_chain_sizes(records_directory: Path) -> dict[Path, int]:
-    """Return the bytes of each chain file. `ChainCheck` reports those that are unreadable."""
+    """Return the link count of each chain file. `ChainCheck` reports those that are unreadable."""
     sizes = {}
     for path in records_directory.glob(f"*/*/{CHAIN_FILE_NAME}*"):
-        with contextlib.suppress(OSError):
-            sizes[path] = path.stat().st_size
+        with contextlib.suppress(OSError, ChainError):
+            sizes[path] = ChainFile(path).get_link_count() if path.is_file() else 0
     return sizes
 
 
@@ -42,8 +48,13 @@ class ChainCheck:
         self._findings = findings
         self._history = history
         self._planned_versions: Sequence[int] = history.schedule.weights_versions if history.schedule else []
-        self._later_links = b""
-        """What clients saw after the ledger was copied."""
+        self._link_count = len(history.chain)
+        self._later_links: dict[int, bytes] = {}
+        """By index, those that clients saw after the ledger was copied."""
+        self._earlier_link_counts: dict[Path, int] = {}
+        """By directory, because a client's head may have joined its history since."""
+        for path, link_count in sorted(self._earlier_chain_sizes.items(), key=lambda item: item[1]):
+            self._earlier_link_counts[path.parent] = link_count
         self._get_weights_digest = functools.lru_cache(2 * segments.MAX_SEGMENT_WINDOWS)(
             self._read_weights_digest
         )
@@ -60,9 +71,9 @@ class ChainCheck:
     def check_lost_runs(self) -> None:
         """Report each run with commits that follows this one, which must be the ledger's last."""
         lost_runs: dict[str, str] = {}
-        for path, size in sorted(self._earlier_chain_sizes.items()):
+        for path, link_count in sorted(self._earlier_chain_sizes.items()):
             marker_path = get_previous_run_path(path.parent, self._history.run_id)
-            if size >= len(MAGIC) + 2 * LINK_BYTES and os.path.exists(marker_path):
+            if link_count >= 2 and os.path.exists(marker_path):
                 lost_runs.setdefault(path.parent.name, path.parent.parent.name)
         for run_id, name in lost_runs.items():
             self._findings.add_violation(
@@ -71,28 +82,32 @@ class ChainCheck:
             )
 
     def _check_chain(self, name: str, path: Path) -> int:
-        content = path.read_bytes() if path.is_file() else b""
-        if not content.startswith(MAGIC):
+        try:
+            chain = ChainFile(path) if path.is_file() else None
+        except ChainError:
+            return 0
+        if chain is None:
             return 0
         self.chain_count += 1
-        links = content[len(MAGIC) : len(content) - (len(content) - len(MAGIC)) % LINK_BYTES]
-        if not self._is_final:
-            self._check_lost_commits(name, content[len(MAGIC) : self._earlier_chain_sizes.get(path, 0)])
-        if not links.startswith(expected_links := self._read_links(0, len(links) // LINK_BYTES)):
-            self._report_difference(name, links, expected_links)
-        elif len(links) > len(expected_links):
-            self._extend_chain(name, expected_links[-32:], links[len(expected_links) :])
-        return len(links) // LINK_BYTES
+        link_count = chain.get_link_count()
+        if (index := self._find_difference(chain, link_count)) is not None:
+            source = "the ledger's" if index < self._link_count else "another client's"
+            relation = "at or before" if index < chain.prefix.link_count else "at"
+            self._findings.add_violation(
+                "P3", f"the chain of client {name!r} differs from {source} {relation} link {index}"
+            )
+        elif link_count > self._link_count:
+            self._add_later_links(name, chain, link_count, self._earlier_link_counts.get(path.parent, 0))
+        return link_count
 
     def check_weights(self, name: str, records: list[SampleRecord], findings: Findings) -> None:
         """Check all `records`: an obsolete attempt must not see uncommitted weights either."""
         planned, commit_count = self._planned_versions, len(self._history.commits)
-        link_count = len(self._history.chain) + len(self._later_links) // LINK_BYTES
         for record in records:
             version = record.weights_version
             # A continuation after the ledger's last commit may have planned the window again.
             has_known_plan = not (self._may_continue and record.window >= commit_count < record.link_count)
-            if version >= record.link_count or (version >= link_count and self._is_final):
+            if version >= record.link_count or (version >= self._link_count and self._is_final):
                 problem = "before its commit"
             elif (
                 has_known_plan
@@ -108,7 +123,7 @@ class ChainCheck:
                 and not self._was_discarded(record)
             ):
                 problem = "before the window was planned"
-            elif 0 <= version < link_count and record.weights_digest != self._get_weights_digest(version):
+            elif self._get_weights_digest(version) not in (record.weights_digest, b""):
                 problem = "with other weights than the committed ones"
             else:
                 continue
@@ -118,12 +133,11 @@ class ChainCheck:
 
     def check_uploaded_weights(self, name: str, records: list[UploadRecord], findings: Findings) -> None:
         """Any committed version is valid here. `UploadDecoder` compares it with that of each row's window."""
-        link_count = len(self._history.chain) + len(self._later_links) // LINK_BYTES
         for record in records:
             version = record.weights_version
-            if not 0 <= version < record.link_count or (version >= link_count and self._is_final):
+            if not 0 <= version < record.link_count or (version >= self._link_count and self._is_final):
                 problem = "before its commit"
-            elif version < link_count and record.weights_digest != self._get_weights_digest(version):
+            elif self._get_weights_digest(version) not in (record.weights_digest, b""):
                 problem = "with other weights than the committed ones"
             else:
                 continue
@@ -131,14 +145,9 @@ class ChainCheck:
                 "P3", f"for epoch {record.epoch}, client {name!r} received version {version} {problem}"
             )
 
-    def _read_links(self, first_index: int, link_count: int) -> bytes:
-        """Return up to `link_count` links of the ledger's chain, extended by what clients saw later."""
-        links = self._history.chain.read_links(first_index, link_count)
-        start = max(0, first_index - len(self._history.chain)) * LINK_BYTES
-        return links + self._later_links[start : start + link_count * LINK_BYTES - len(links)]
-
     def _read_weights_digest(self, version: int) -> bytes:
-        return next(decode_links(self._read_links(version, 1))).weights_digest
+        """Return nothing if the link is unknown."""
+        return self._get_link(version)[WEIGHTS_DIGEST_SLICE]
 
     def _was_discarded(self, record: SampleRecord) -> bool:
         """Return whether `record` is of an obsolete attempt on a plan that a continuation replaced."""
@@ -148,31 +157,48 @@ class ChainCheck:
             bool(was_planned) and record.attempt not in self._history.commits[window : window + 1]["attempt"]
         )
 
-    def _check_lost_commits(self, name: str, earlier_links: bytes) -> None:
-        chain = self._history.chain
-        last_hash = chain[-1:].tobytes()[-32:] or self._history.run_id
-        if lost_count := count_valid_links(last_hash, earlier_links[len(chain) * LINK_BYTES :]):
+    def _get_link(self, index: int) -> bytes:
+        """Return the link of the ledger or of an earlier client, or nothing."""
+        return (
+            self._history.chain.read_links(index, 1)
+            if 0 <= index < self._link_count
+            else self._later_links.get(index, b"")
+        )
+
+    def _find_difference(self, chain: ChainFile, link_count: int) -> int | None:
+        """Return the index of the first differing link. A prefix's hash covers all links that it replaces."""
+        first_index = chain.prefix.link_count
+        if (link := self._get_link(first_index - 1)) and link[-HASH_BYTES:] != chain.prefix.chain_hash:
+            return first_index - 1
+        for links in iterate_pages(chain, first_index, link_count):
+            if links != self._history.chain.read_links(first_index, len(links) // LINK_BYTES):
+                for index, offset in enumerate(range(0, len(links), LINK_BYTES), first_index):
+                    seen, expected = links[offset : offset + LINK_BYTES], self._get_link(index)
+                    # A simulated client's file is not fsynced, so a power loss can leave zero-filled ranges.
+                    if expected not in (b"", seen) and any(
+                        a and a != b for a, b in zip(seen, expected, strict=True)
+                    ):
+                        return index
+            first_index += len(links) // LINK_BYTES
+        return None
+
+    def _add_later_links(self, name: str, chain: ChainFile, link_count: int, earlier_link_count: int) -> None:
+        """Check the links after the ledger's end. `earlier_link_count` was measured before it was read."""
+        first_index, previous_hash = chain.prefix.link_count, chain.prefix.chain_hash
+        if first_index < self._link_count:
+            first_index, previous_hash = self._link_count, self._get_link(self._link_count - 1)[-HASH_BYTES:]
+        links = chain.read_links(first_index, link_count - first_index)
+        stop = first_index + count_valid_links(previous_hash or self._history.run_id, links)
+        if self._is_final:
+            if later_count := stop - self._link_count:
+                self._findings.add_violation(
+                    "P3", f"client {name!r} saw {later_count} commits after the last one of the finished run"
+                )
+            return
+        if (lost_count := min(stop, earlier_link_count) - self._link_count) > 0:
             self._findings.add_violation(
                 "P3", f"client {name!r} saw {lost_count:,} commits that the cluster's ledger lacks"
             )
-
-    def _report_difference(self, name: str, links: bytes, expected_links: bytes) -> None:
-        seen = np.frombuffer(links, np.uint8, len(expected_links))
-        # The file is not fsynced, so a power loss can leave zero-filled ranges.
-        offsets = np.flatnonzero((seen != np.frombuffer(expected_links, np.uint8)) & (seen != 0))
-        if len(offsets):
-            source = (
-                "the ledger's" if offsets[0] // LINK_BYTES < len(self._history.chain) else "another client's"
-            )
-            self._findings.add_violation(
-                "P3", f"the chain of client {name!r} differs from {source} at link {offsets[0] // LINK_BYTES}"
-            )
-
-    def _extend_chain(self, name: str, last_hash: bytes, links: bytes) -> None:
-        valid_count = count_valid_links(last_hash or self._history.run_id, links)
-        if valid_count and self._is_final:
-            self._findings.add_violation(
-                "P3", f"client {name!r} saw {valid_count} commits after the last one of the finished run"
-            )
-            return
-        self._later_links += links[: valid_count * LINK_BYTES]
+        for index in range(first_index, stop):
+            offset = (index - first_index) * LINK_BYTES
+            self._later_links[index] = links[offset : offset + LINK_BYTES]

@@ -2,8 +2,8 @@
 
 Rules:
 - The client serves one session: that of the connected replica with the highest announced term.
-- It accepts only links that extend its own chain, and only weights whose digest is in that chain.
 - It opens no session until the run's Task package is complete, and its policy allows that package.
+- It accepts only commits that extend its own chain, and only their weights (`gpsl.client.connection.chain`).
 - Work belongs to an attempt. A request of a later attempt cancels all earlier work.
   Row requests belong to the session instead.
 - A weight gradient leaves the client only as fixed-point words, under the masks of its attempt and window.
@@ -22,15 +22,17 @@ from typing import Any, NamedTuple, Protocol
 
 import msgspec
 
+from gpsl.client.connection.chain import ClientChain
 from gpsl.client.connection.uploads import UploadQueue
 from gpsl.client.datasets.sample_errors import describe_kind, iterate_causes
 from gpsl.client.datasets.sample_list import SampleListChangedError
 from gpsl.client.policy import PolicyError
 from gpsl.errors import SAMPLE_LIST_CHANGED, ConfigurationError, DataError, DatasetLoadError, GpslError
-from gpsl.ledger.chain import LINK_BYTES, ChainError, ChainStore, count_valid_links, read_link
+from gpsl.ledger.chain import ChainError
 from gpsl.ledger.commands import Allocation, Withdrawal
 from gpsl.protocol import client_messages as wire
 from gpsl.protocol import error_codes
+from gpsl.protocol.chain_messages import ChainProof, HistoryRequest
 from gpsl.protocol.fixed_point import InvalidGradientError, encode_gradient
 from gpsl.protocol.masking import GradientMasker, add_sum_mask, encode_mask_context
 from gpsl.protocol.package_messages import PackagePart, PackageRequest
@@ -81,7 +83,7 @@ class Worker(Protocol):
     @property
     def fingerprint(self) -> bytes: ...
     @property
-    def chain(self) -> ChainStore: ...
+    def chain(self) -> ClientChain: ...
     def take_inventory(self, request: wire.InventoryRequest) -> wire.Inventory: ...
     def check_allocation(self, allocation: Allocation) -> None: ...
     def record_withdrawal(self, withdrawal: Withdrawal) -> None: ...
@@ -141,8 +143,6 @@ class ClientProtocol:
         self.leader: int | None = None
         """The replica with which the client has a session."""
         self._worker: Worker | None = None
-        self._link_count = 0
-        self._chain_hash = b""
         self._attempt = 0
         self._work: dict[int, WindowJob] = {}
         self._weights, self._weights_digest = _EMPTY_WEIGHTS
@@ -226,7 +226,7 @@ class ClientProtocol:
                 self._handle_request(self._worker, message)
         except (GpslError, OSError) as error:
             self._handle_failure(error)
-            if isinstance(message, wire.ChainUpdate):
+            if isinstance(message, wire.ChainUpdate | ChainProof):
                 self.leader = None  # The session's later requests need the links that are now missing.
 
     def _answer_probe(self, sender: int) -> None:
@@ -264,15 +264,10 @@ class ClientProtocol:
                 raise
             self._environment.report_failure(error)
         worker = self._worker
-        self._link_count = worker.chain.get_link_count() if worker else 0
-        self._chain_hash = (
-            read_link(worker.chain, self._link_count - 1).chain_hash
-            if worker and self._link_count
-            else announcement.run_id
-        )
-        if announcement.link_count < self._link_count:
+        link_count = worker.chain.link_count if worker else 0
+        if announcement.link_count < link_count:
             raise ChainError(
-                f"replica {replica} has {announcement.link_count} commits; this client saw {self._link_count}"
+                f"replica {replica} has {announcement.link_count} commits; this client saw {link_count}"
             )
         self._has_failed = False
         self._send(
@@ -280,8 +275,8 @@ class ClientProtocol:
                 announcement.term,
                 announcement.run_id,
                 worker.fingerprint if worker else bytes(32),
-                self._link_count,
-                self._chain_hash,
+                link_count,
+                worker.chain.chain_hash if worker else announcement.run_id,
                 self._masker.own_key,
                 self._process_id,
                 None if self._refused_at is None else self._environment.get_time() - self._refused_at,
@@ -291,6 +286,8 @@ class ClientProtocol:
         )
         if self._is_leaving:
             self._send(wire.Leave("announced"))
+        if worker:
+            self._request_history(worker.chain, None)
 
     def _handle_request(self, worker: Worker, message: wire.GatewayMessage) -> None:
         match message:
@@ -311,6 +308,10 @@ class ClientProtocol:
             case wire.SumKeyRequest() if message.public_key == self._masker.own_key.public_key:
                 key = self._masker.derive_sum_key(message.training_pass, message.window)
                 self._send(wire.SumKey(message.training_pass, message.window, key))
+            case _ if isinstance(message, ChainProof):
+                requested_index = worker.chain.get_first_skipped_index()
+                worker.chain.apply_proof(message)
+                self._request_history(worker.chain, requested_index)
             case _ if self._is_leaving:
                 pass
             case wire.InventoryRequest():
@@ -320,7 +321,7 @@ class ClientProtocol:
                     _CONTROL_PRIORITY, _defer_call(self._accept_return, worker, message), lambda: True
                 )
             case wire.ValidationRequest():
-                self._check_weights(worker, message.weights_version, hashlib.sha256(message.weights).digest())
+                worker.chain.check_weights(message.weights_version, hashlib.sha256(message.weights).digest())
                 self._schedule(
                     _VALIDATION_PRIORITY,
                     self._run_validation(worker, message),
@@ -328,36 +329,22 @@ class ClientProtocol:
                     message.is_paced,
                 )
 
-    def _extend_chain(self, chain: ChainStore, update: wire.ChainUpdate) -> None:
-        links = update.links
-        if (
-            update.first_index == self._link_count - 1
-            and links[LINK_BYTES - 32 : LINK_BYTES] == self._chain_hash
-        ):
-            links = links[LINK_BYTES:]  # A session starts with the client's last link.
-        elif update.first_index != self._link_count:
-            raise ChainError(f"link {update.first_index} does not continue the {self._link_count} links seen")
-        if count_valid_links(self._chain_hash, links) * LINK_BYTES != len(links):
-            raise ChainError(
-                f"the leader's commits do not extend the {self._link_count} that this client saw"
-            )
-        if links:
-            chain.write_links(self._link_count, links)
-            self._link_count += len(links) // LINK_BYTES
-            self._chain_hash = links[-32:]
-            for window in range(update.first_index - 1, self._link_count - 1):
-                self._window_weights.pop(window, None)
-                self._work.pop(window, None)
+    def _extend_chain(self, chain: ClientChain, update: wire.ChainUpdate) -> None:
+        chain.append_links(update.first_index, update.links)
+        committed_window_count = chain.link_count - 1
+        for window in [window for window in self._window_weights if window < committed_window_count]:
+            del self._window_weights[window]
+            self._work.pop(window, None)
 
-    def _check_weights(self, worker: Worker, version: int, digest: bytes) -> None:
-        if version >= self._link_count or read_link(worker.chain, version).weights_digest != digest:
-            raise ChainError(f"the weights of version {version} are not the committed ones")
+    def _request_history(self, chain: ClientChain, requested_index: int | None) -> None:
+        if (index := chain.get_first_skipped_index()) is not None and index != requested_index:
+            self._send(HistoryRequest(index))
 
     def _resolve_weights(self, worker: Worker, spec: wire.WindowSpec) -> memoryview:
         weights, digest = self._window_weights.get(spec.window, _EMPTY_WEIGHTS)
         if digest != spec.weights_digest:
             weights, digest = self._window_weights[spec.window] = self._weights, self._weights_digest
-        self._check_weights(worker, spec.weights_version, digest)
+        worker.chain.check_weights(spec.weights_version, digest)
         if digest != spec.weights_digest:
             raise ChainError(f"the weights of window {spec.window} do not match their digest")
         return weights
@@ -366,7 +353,7 @@ class ClientProtocol:
         spec = request.spec
         if request.weights:
             self._weights, self._weights_digest = request.weights, hashlib.sha256(request.weights).digest()
-        if spec.window < self._link_count - 1:
+        if spec.window < worker.chain.link_count - 1:
             return  # A repetition for a window that has committed meanwhile.
         request = msgspec.structs.replace(request, weights=self._resolve_weights(worker, spec))
         if spec.attempt != self._attempt:
@@ -376,7 +363,7 @@ class ClientProtocol:
             return
         previous = self._work.get(spec.window)
         is_recorded = bool(previous and previous.is_recorded and request.first_row)
-        self._work[spec.window] = job = WindowJob(request, self._link_count, is_recorded)
+        self._work[spec.window] = job = WindowJob(request, worker.chain.link_count, is_recorded)
         has_backward = spec.trains_client and request.row_count
         self._schedule(
             Priority(spec.window, True),
@@ -390,13 +377,15 @@ class ClientProtocol:
         if request.weights:
             self._row_weights = request.weights, hashlib.sha256(request.weights).digest()
         (weights, digest), discard_count = self._row_weights, self._discard_count
-        self._check_weights(worker, request.weights_version, digest)
+        worker.chain.check_weights(request.weights_version, digest)
         if digest != request.weights_digest:
             raise ChainError(f"the weights of row request {request.request_id} do not match their digest")
         if not self._is_leaving:
             self._schedule(
                 Priority(request.window, True),
-                worker.upload_rows(msgspec.structs.replace(request, weights=weights), self._link_count),
+                worker.upload_rows(
+                    msgspec.structs.replace(request, weights=weights), worker.chain.link_count
+                ),
                 lambda: self._discard_count == discard_count,
                 request.is_paced,
             )

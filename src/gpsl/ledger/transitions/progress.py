@@ -3,7 +3,7 @@
 import hashlib
 
 from gpsl.ledger import commands
-from gpsl.ledger.chain import decode_links, encode_link
+from gpsl.ledger.chain import decode_links, encode_link, extract_leaves
 from gpsl.ledger.early_stopping import EarlyStopping
 from gpsl.ledger.run_state import Effects, RunState, digest_samples
 from gpsl.ledger.transitions.checkpoints import expire_checkpoints
@@ -78,5 +78,7 @@ def _extend_chain(run: RunState, attempt: int, payload: bytes) -> bytes:
     entry_digest = hashlib.sha256(payload).digest()
     link = encode_link(run.chain_hash, run.step_count, attempt, run.weights_digests[-1], entry_digest)
     run.chain_hash = next(decode_links(link)).chain_hash
+    for leaf in extract_leaves(run.link_count, link):
+        run.chain_leaves += leaf
     run.link_count += 1
     return link

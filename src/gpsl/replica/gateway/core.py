@@ -16,11 +16,13 @@ import msgspec
 from gpsl.ledger.chain import ChainStore
 from gpsl.protocol import client_messages as wire
 from gpsl.protocol import error_codes, operator_messages
+from gpsl.protocol.chain_messages import HistoryRequest
 from gpsl.protocol.package_messages import PackageRequest
 from gpsl.protocol.signed_revocations import RevocationSigner
 from gpsl.protocol.versions import MIN_PROTOCOL_VERSION, PROTOCOL_VERSION
 from gpsl.release import RELEASE, describe_mismatch
 from gpsl.replica.gateway.chain_feed import ChainFeed
+from gpsl.replica.gateway.history_queue import HistoryQueue, Timers
 from gpsl.replica.gateway.pacing import Flow, Pacer, Priority
 from gpsl.replica.gateway.package_server import BlobRangeReader, PackageServer
 from gpsl.replica.gateway.peer import Channel, Peer
@@ -50,6 +52,7 @@ class Gateway:
         is_valid_key: Callable[[MaskingKey, bytes], bool] = lambda *_: True,
         signer: RevocationSigner | None = None,
         read_blob_range: BlobRangeReader | None = None,
+        timers: Timers | None = None,
     ) -> None:
         self._emit = emit
         self._packages = PackageServer(emit, read_blob_range)
@@ -57,6 +60,7 @@ class Gateway:
         self._is_valid_key = is_valid_key
         self._revocations = signer and RevocationExchange(emit, signer)
         self._chain = ChainFeed(open_chain, self._handle_chain_damage)
+        self._history = timers and HistoryQueue(self._chain, timers)
         self._relay = WindowRelay(emit, arena, self._chain, self._find_responsive_session)
         self._connection_ids = itertools.count()
         self._batch_count = 0
@@ -95,6 +99,8 @@ class Gateway:
             peer.flow.close()
         if peer.client is not None and self._sessions.get(peer.client) is peer:
             del self._sessions[peer.client]
+            if self._history:
+                self._history.end_session(peer)
             self._traffic.end_session(peer.client)
             self._emit(local.SessionClosed(peer.client))
 
@@ -133,7 +139,7 @@ class Gateway:
         if isinstance(message, wire.Heartbeat):
             return
         peer.has_complete_message |= not isinstance(
-            message, wire.ActivationRows | wire.Pong | wire.UploadOffer
+            message, wire.ActivationRows | wire.Pong | wire.UploadOffer | HistoryRequest
         )
         if not peer.has_sent_hello:
             self._handle_hello(peer, message)
@@ -165,6 +171,8 @@ class Gateway:
                     peer.flow.handle_message(message)
                 if isinstance(message, wire.WindowReply):
                     self._relay.handle_reply(peer, peer.client, message)
+                elif isinstance(message, HistoryRequest) and self._history:
+                    self._history.add_request(peer, message.first_index)
                 elif isinstance(message, wire.ClientEvent):
                     self._emit(local.FromClient(peer.client, message))
             except InvalidReplyError as error:
@@ -219,8 +227,8 @@ class Gateway:
                 self._traffic = TrafficMeter()
                 self._end_sessions()
                 self._leadership = command
+                self._chain.open_run(command.run_id, command.chain_leaves)
                 self._set_link_count(command.link_count)
-                self._chain.open_run(command.run_id)
                 self._packages.set_package(command.settings.package)
                 for peer in list(self._peers.values()):
                     self._announce_leadership(peer)
@@ -257,7 +265,7 @@ class Gateway:
         self._emit(local.ChainDamaged(detail))
 
     def _set_link_count(self, link_count: int) -> None:
-        self._chain.link_count = link_count
+        self._chain.set_link_count(link_count)
         if self._pacer:
             self._pacer.next_commit_window = link_count - 1  # The first link is that of the initial weights.
 
@@ -266,6 +274,8 @@ class Gateway:
         for peer in self._sessions.values():
             if peer.flow:
                 peer.flow.cancel_transfers()
+            if self._history:
+                self._history.end_session(peer)
         self._sessions.clear()
 
     def _observe_clients(self, command: local.ObserveClients) -> None:
@@ -388,7 +398,7 @@ class Gateway:
             peer.outstanding.clear()
             if peer.flow:
                 peer.flow.cancel_transfers()
-            peer.weights_digest, peer.neighbor_keys = b"", {}
+            peer.weights_digest, peer.neighbor_keys, peer.proven_versions = b"", {}, ()
             peer.link_count = max(join.link_count - 1, 0)  # The client compares its last link too.
             peer.channel.send(*self._chain.take_updates(peer))
             if join.has_worker:  # The leader's digest may end with a description of its processor.
@@ -404,13 +414,17 @@ class Gateway:
 
     def _send_control_request(self, peer: Peer, command: local.SendToClient) -> None:
         peer.allow_reply(command.reply_bytes)
-        if isinstance(request := command.request, wire.ValidationRequest) and request.is_paced:
+        if isinstance(request := command.request, wire.ValidationRequest | wire.RowRequest):
+            updates = self._chain.take_weights_proof(peer, request.weights_version)
+        else:
+            updates = self._chain.take_updates(peer)
+        if isinstance(request, wire.ValidationRequest) and request.is_paced:
             if peer.flow:
-                peer.channel.send(*self._chain.take_updates(peer))
+                peer.channel.send(*updates)
                 peer.flow.queue_download(Priority(self._batch_count, 0, 0), iter([request]))
                 return
             request.is_paced = False
-        peer.channel.send(*self._chain.take_updates(peer), request)
+        peer.channel.send(*updates, request)
 
     def _report_problem(self, peer: Peer, detail: str, is_outage: bool = False, code: str = "") -> None:
         if peer.client is not None and self._leadership:

@@ -59,6 +59,8 @@ class Peer:
     last_revocation: Revocation | None = None
     """It has the ledger's revocations up to this one."""
     link_count: int = 0
+    proven_versions: tuple[int, ...] = ()
+    """Those of the session's last inclusion proofs, newest first."""
     weights_digest: bytes = b""
     """That of the last weights that the session was sent."""
     window_digests: dict[int, bytes] = dataclasses.field(default_factory=dict)

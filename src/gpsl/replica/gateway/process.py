@@ -20,6 +20,7 @@ from gpsl.protocol import client_messages, operator_messages
 from gpsl.protocol.signed_revocations import RevocationSigner
 from gpsl.replica.gateway.blob_transfers import BlobTransfers
 from gpsl.replica.gateway.core import Gateway
+from gpsl.replica.gateway.history_queue import Timers
 from gpsl.replica.gateway.pacing import Pacer
 from gpsl.replica.gateway.peer import Peer
 from gpsl.replica.messages import gateway_messages as local
@@ -85,6 +86,7 @@ async def serve_gateway(config: GatewayConfig, coordinator_socket: socket.socket
         is_valid_masking_key,
         signer,
         read_blob_range=functools.partial(read_blob_range, files.consensus_directory),
+        timers=Timers(time.monotonic, loop.call_later),
     )
     timer = HeartbeatTimer(gateway.heartbeat_interval_s, gateway.handle_heartbeat_timer)
     coordinator = Connection(

@@ -13,6 +13,7 @@ from collections.abc import Callable, Iterable, Iterator, Mapping
 import msgspec
 import numpy as np
 
+from gpsl.ledger.chain import get_first_retained_index
 from gpsl.protocol import client_messages as wire
 from gpsl.protocol.masking import find_neighbors
 from gpsl.replica.gateway.chain_feed import ChainFeed
@@ -54,6 +55,7 @@ class WindowRelay:
         if batch.weights is not None:
             self._weights = batch.weights
         assert spec.weights_version < self._chain.link_count, "weights are released only after their commit"
+        is_retained = spec.weights_version >= get_first_retained_index(spec.window + 1)
         if (window := self._windows.get(batch.span.offset)) is None:
             window = self._windows[batch.span.offset] = GatewayWindow(self._arena, batch.span)
         activation_bytes, label_bytes = (
@@ -105,11 +107,16 @@ class WindowRelay:
             if previous and previous.request_key == request_key:
                 outstanding.backward_batch = previous.backward_batch
             messages = _build_forward_messages(peer, outstanding, request)
+            updates = (
+                self._chain.take_updates(peer)
+                if is_retained
+                else self._chain.take_weights_proof(peer, spec.weights_version)
+            )
             if flow := peer.get_download_flow(is_paced):
-                peer.channel.send(*self._chain.take_updates(peer))  # Later ones would overtake them.
+                peer.channel.send(*updates)  # Later ones would overtake them.
                 flow.queue_download(Priority(batch_index, len(slots), spec.window), messages)
             else:
-                messages = iter([*self._chain.take_updates(peer), *messages])
+                messages = iter([*updates, *messages])
                 peer.send_lazily(messages, len(request.weights))
 
     def revise_window(self, command: local.ReviseWindow, sessions: Mapping[int, Peer]) -> None:

@@ -36,6 +36,7 @@ class Leadership(Message):
     task_digest: str = ""
     previous_run_id: bytes = b""
     task_files: dict[str, bytes] = msgspec.field(default_factory=dict)
+    chain_leaves: bytes = b""
 
 
 class SettingsChanged(Message):
