@@ -126,6 +126,12 @@ def test_default_plan_is_exact_and_has_the_times_of_the_automatic_schedule():
     assert plan.automatic_best_case.train_s < plan.automatic.train_s < plan.train_s / 10
     text = "\n".join(format_plan(plan, request.workload))
     assert format_duration(plan.automatic.train_s) in text and "training.automatic_schedule = true" in text
+    exact, stale, frozen = plan.recipes
+    assert (exact.train_s, stale.train_s) == (plan.train_s, plan.automatic.train_s)
+    assert (exact.settings, stale.settings) == ({}, {"automatic_schedule": True})
+    assert plan.prefetch_bound_s <= frozen.train_s <= 1.1 * plan.prefetch_bound_s
+    assert frozen.download_bytes < 10**5 < exact.download_bytes
+    assert f"max_prefetch_bytes = {frozen.settings['max_prefetch_bytes']}" in text
 
 
 @pytest.mark.usefixtures("short_measurements")

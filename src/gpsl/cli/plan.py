@@ -67,19 +67,29 @@ def run_plan(
     """Predict a run's time, bottleneck, traffic and memory, and what each cut reveals."""
     workload, names, directories = load_inputs(path, clients, population, overrides, data_dir)
 
-    from msgspec.structs import asdict
+    from msgspec.structs import asdict, replace
 
     from gpsl.cli.plan_report import format_plan
-    from gpsl.planning.plan import PlanRequest, build_plan
+    from gpsl.planning.plan import PlanRequest, build_plan, measure_cuts
     from gpsl.planning.workers import WorkerPool
+    from gpsl.processes import count_usable_cores
+    from gpsl.schedule.threads import MIN_OPERATIONS_BY_THREAD_COUNT
 
     step_s = step_ms and step_ms / 1000
     calibrates = (
         not (skips_calibration or clients or population) and step_s is None and sys.platform == "linux"
     )
     request = PlanRequest(workload, directories, device, leader_mbit_s, step_s, names, iterations, calibrates)
-    with WorkerPool() as pool:
-        plan = pool.submit_call(build_plan, request).result()
+    has_idle_core = count_usable_cores() > (
+        workload.training.trainer_threads or max(MIN_OPERATIONS_BY_THREAD_COUNT)
+    )
+    with WorkerPool(2) as pool:
+        cuts = pool.submit_call(measure_cuts, request) if iterations and has_idle_core else None
+        plan = pool.submit_call(
+            build_plan, replace(request, reconstruction_iterations=0) if cuts else request
+        ).result()
+        if cuts:
+            plan = replace(plan, **asdict(cuts.result()))
     picture_path = (
         write_picture(picture_directory, plan.picture) if plan.picture and not skips_picture else None
     )

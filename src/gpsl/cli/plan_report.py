@@ -1,5 +1,6 @@
 """The tables that `gpsl plan` prints."""
 
+import json
 import math
 import textwrap
 from pathlib import Path
@@ -29,7 +30,6 @@ def format_duration(seconds: float) -> str:
 def format_plan(plan: Plan, workload: Workload, picture_path: Path | None = None) -> list[str]:
     bounds = [[name, format_duration(seconds)] for name, seconds in plan.lower_bounds_s.items()]
     tables = (
-        _build_summary(plan, workload),
         [["If only this cost time", "Run"], *bounds],
         *([_build_upgrade_table(plan)] if plan.link_upgrades else []),
         _build_traffic_table(plan),
@@ -37,7 +37,12 @@ def format_plan(plan: Plan, workload: Workload, picture_path: Path | None = None
         *([_build_exposure_table(plan.exposure)] if plan.exposure else []),
     )
     paragraphs = [f"Privacy: {plan.privacy_statement[0]}", *plan.privacy_statement[1:]]
-    blocks = [*map(format_table, tables), *(textwrap.wrap(text, PARAGRAPH_WIDTH) for text in paragraphs)]
+    blocks = [
+        format_table(_build_summary(plan, workload)),
+        _format_recipes(plan),
+        *map(format_table, tables),
+        *(textwrap.wrap(text, PARAGRAPH_WIDTH) for text in paragraphs),
+    ]
     if picture_path:
         caption = "It shows a client's original images above their reconstructions. Protect it like its data."
         blocks.append([f"Picture: {picture_path}", caption])
@@ -86,6 +91,33 @@ def _build_summary(plan: Plan, workload: Workload) -> Table:
         ["Client:", f"{(costs.client_forward_s + costs.client_backward_s) * 1000:,.3f} ms a sample"],
         ["Leader's memory:", f"{format_bytes(plan.in_flight_bytes)} in flight, beside its processes"],
     ]
+
+
+def _format_recipes(plan: Plan) -> list[str]:
+    rows = [
+        [
+            recipe.name,
+            format_duration(recipe.train_s),
+            format_bytes(recipe.upload_bytes),
+            format_bytes(recipe.download_bytes),
+            format_bytes(recipe.settings.get("max_prefetch_bytes", 0)),
+            f"{recipe.dropped_samples:,}",
+            ", ".join(f"{key} = {json.dumps(value)}" for key, value in recipe.settings.items()) or "defaults",
+        ]
+        for recipe in plan.recipes
+    ]
+    note = (
+        "With a store of any size, the trainer, the links and the clients' absences bound the frozen run at "
+        f"{format_duration(plan.prefetch_bound_s)}. Stored rows can be inverted to inputs."
+    )
+    if len(plan.recipes) > 1:
+        note += (
+            " Stale windows can cost accuracy, and freezing changes the model: the X-ray example loses 0.5 "
+            "points of AUROC at its own cut, and 3.4 at layer2. gpsl never freezes a Task; call "
+            "requires_grad_(False) in build_client_model."
+        )
+    header = ["Recipe", "Run", "Upload", "Download", "Disk", "Dropped samples", "Settings in [training]"]
+    return [*format_table([header, *rows]), *textwrap.wrap(note, PARAGRAPH_WIDTH)]
 
 
 def _format_range(values: list[float]) -> str:

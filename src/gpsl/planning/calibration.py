@@ -45,7 +45,7 @@ def measure_machine(
     workload: Workload, options: LaunchOptions, window_steps: int, costs: Costs
 ) -> SharedMachine:
     """Train with windows of `window_steps` and of one step, without delays, stalls and faults."""
-    workload = replace(workload, network=NetworkSettings(), stalls=(), faults=())
+    workload = replace(workload, network=NetworkSettings(), stalls=(), off_periods=(), faults=())
     population = build_population(workload.population, workload.training.seed)
     lengths = sorted({window_steps, 1}, reverse=True)
 

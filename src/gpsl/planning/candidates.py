@@ -9,8 +9,9 @@ import msgspec
 
 from gpsl.errors import ConfigurationError
 from gpsl.planning.costs import Measurement
+from gpsl.planning.prefetch_timing import estimate_run
 from gpsl.planning.search import Candidate, Settings
-from gpsl.planning.timing import Costs, estimate_timing
+from gpsl.planning.timing import Costs
 from gpsl.schedule.forecast import forecast_windows
 from gpsl.schedule.limits import choose_pipeline_settings
 from gpsl.schedule.staleness import RAMP_ROUND_COUNT, compute_max_staleness
@@ -50,7 +51,7 @@ def estimate_train_s(workload: Workload, windows: Sequence[WindowPlan], costs: C
     """Return the mean over several stall traces."""
     seeds = range(workload.training.seed, workload.training.seed + TIMING_SEED_COUNT)
     return statistics.fmean(
-        estimate_timing(apply_settings(workload, {}, seed), windows, costs).train_s for seed in seeds
+        estimate_run(apply_settings(workload, {}, seed), windows, costs).train_s for seed in seeds
     )
 
 

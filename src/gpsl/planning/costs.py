@@ -1,6 +1,8 @@
 """Measures a Task's tensor sizes and computation times with the client's and the trainer's own code."""
 
+import contextlib
 import itertools
+import math
 import statistics
 import time
 from collections.abc import Callable
@@ -17,7 +19,7 @@ from gpsl.client.datasets.open_epochs import needs_use_log
 from gpsl.client.datasets.sample_loader import SampleLoader
 from gpsl.client.passes.engine import ClientEngine
 from gpsl.client.task_scope import TaskScopeProxy
-from gpsl.errors import DataError
+from gpsl.errors import DataError, TaskError
 from gpsl.ledger.layout import Layout
 from gpsl.model.loading import convert_task_errors, select_device
 from gpsl.model.tensors import encode_tensor
@@ -36,10 +38,15 @@ from gpsl.transport.compression import measure_compressed_bytes
 from gpsl.working_directory import RestoringDirectory
 
 MEASUREMENT_S = 1.0
-MAX_MEASUREMENT_S = 10.0
+MAX_MEASUREMENT_S = 2.0
 MIN_CALL_COUNT = 5
 MAX_WINDOW_STEPS = 256
 MAX_WINDOW_BYTES = 2**30
+MIN_REDUCED_BATCH_SIZE = 32
+REDUCED_BATCH_VALUES = 2**21
+MIN_SCALED_STEP_S = 1.0
+MIN_STEP_TO_SNAPSHOT_RATIO = 4
+"""A snapshot takes about as long as the optimizer, whose part of a step does not scale with the batch."""
 TOTAL_STEPS = 10**6
 REQUEST_S = 40e-6
 COMMIT_S = 0.002
@@ -94,7 +101,27 @@ def measure_task(request: CostRequest) -> Measurement:
 
 
 def measure_costs(request: CostRequest, engine: ClientEngine, loader: SampleLoader) -> Measurement:
+    """On a CPU, a step of seconds is timed on a part of the batch and scaled."""
+    assert loader.layout
+    batch_size, value_count = engine.training.batch_size, math.prod(loader.layout.activation.shape)
+    reduced_size = max(MIN_REDUCED_BATCH_SIZE, REDUCED_BATCH_VALUES // max(1, value_count))
+    reduced_size -= reduced_size % MIN_REDUCED_BATCH_SIZE  # Threads divide the rows evenly.
+    if engine.device.type == "cpu" and 2 * reduced_size < batch_size:
+        with contextlib.suppress(TaskError):  # The Task may need its own batch size.
+            measurement = _measure_batch(request, engine, loader, reduced_size)
+            fixed_s = measurement.costs.snapshot_s * batch_size / reduced_size
+            min_step_s = max(MIN_SCALED_STEP_S, MIN_STEP_TO_SNAPSHOT_RATIO * fixed_s)
+            if request.step_s is not None or measurement.local_step_s > min_step_s:
+                return measurement
+    return _measure_batch(request, engine, loader, batch_size)
+
+
+def _measure_batch(
+    request: CostRequest, engine: ClientEngine, loader: SampleLoader, batch_size: int
+) -> Measurement:
+    """Train with `batch_size`, and scale the step's time to the workload's batch size."""
     settings = build_run_settings(request.workload)
+    settings = replace(settings, training=replace(settings.training, batch_size=batch_size))
     assert loader.layout
     layout = loader.layout
     trainer = LocalTrainer(settings, PipelineSettings(), TOTAL_STEPS, layout, engine.device)
@@ -102,10 +129,10 @@ def measure_costs(request: CostRequest, engine: ClientEngine, loader: SampleLoad
     with convert_task_errors("running the client model"):
         distinct_rows = select_probe_rows(loader, min(settings.training.batch_size, loader.chunk_size))
         batch, forward_s, backward_s = _measure_client(
-            engine, loader, distinct_rows, layout, trainer.initialized.weights.content
+            engine, loader, distinct_rows, layout, trainer.initialized.weights.content, batch_size
         )
-    sizes, batch_size = trainer.prepared.get_tensor_sizes(layout), settings.training.batch_size
-    pipeline = PipelineSettings(automatic_trainer_threads=choose_trainer_threads(batch_size, sizes))
+    sizes, full_size = trainer.prepared.get_tensor_sizes(layout), engine.training.batch_size
+    pipeline = PipelineSettings(automatic_trainer_threads=choose_trainer_threads(full_size, sizes))
     trainer.begin_run(pipeline, TOTAL_STEPS)
     trainer.train_window(*batch, 1)  # The first step also allocates the optimizer's state.
     exact = _measure_windows(trainer, batch, 1)
@@ -119,6 +146,7 @@ def measure_costs(request: CostRequest, engine: ClientEngine, loader: SampleLoad
     )
     trainer.train_window(*batch, 1)
     stale = _measure_windows(trainer, batch, max(2, int(step_limit)))
+    step_s = stale.step_s * full_size / batch_size
     network = request.workload.network
     count_bytes = measure_compressed_bytes if network.bandwidth_mbit_s or network.uplinks_mbit_s else len
 
@@ -129,7 +157,7 @@ def measure_costs(request: CostRequest, engine: ClientEngine, loader: SampleLoad
         return count_bytes(payload) // row_count
 
     costs = Costs(
-        step_s=stale.step_s if request.step_s is None else request.step_s,
+        step_s=step_s if request.step_s is None else request.step_s,
         window_s=exact.window_s,
         stale_update_s=max(0.0, stale.window_s - exact.window_s),
         snapshot_s=exact.snapshot_s,
@@ -141,6 +169,7 @@ def measure_costs(request: CostRequest, engine: ClientEngine, loader: SampleLoad
         client_backward_s=backward_s,
         client_sync_s=CLIENT_SYNC_S,
         activation_bytes=count_row_bytes(batch.activations, batch.labels),
+        stored_row_bytes=sizes.sample_bytes,
         activation_gradient_bytes=count_row_bytes(trainer.activation_gradients),
         weight_bytes=count_bytes(trainer.initialized.weights.content),
         weight_gradient_bytes=trainer.gradient_format.encoded_bytes,
@@ -149,7 +178,7 @@ def measure_costs(request: CostRequest, engine: ClientEngine, loader: SampleLoad
         state_prefix_bytes=trainer.state_prefix_bytes,
     )
     thread_count = pipeline.get_trainer_threads(settings.training)
-    return Measurement(costs, sizes, stale.step_s, trainer.prepared.has_validation, thread_count)
+    return Measurement(costs, sizes, step_s, trainer.prepared.has_validation, thread_count)
 
 
 def _measure_windows(trainer: LocalTrainer, batch: _Batch, step_count: int) -> WindowCosts:
@@ -159,10 +188,15 @@ def _measure_windows(trainer: LocalTrainer, batch: _Batch, step_count: int) -> W
 
 
 def _measure_client(
-    engine: ClientEngine, loader: SampleLoader, distinct_rows: Array, layout: Layout, weights: memoryview
+    engine: ClientEngine,
+    loader: SampleLoader,
+    distinct_rows: Array,
+    layout: Layout,
+    weights: memoryview,
+    batch_size: int,
 ) -> tuple[_Batch, float, float]:
     """Return one step's rows, and the seconds that one sample's forward and backward phases take."""
-    batch_size, key = engine.training.batch_size, (0, 0, 0)
+    key = (0, 0, 0)
     rows = np.resize(distinct_rows, min(batch_size, loader.chunk_size))
     has_use_log = needs_use_log(loader.dataset, engine.task.get_sample_ids(loader.dataset))
     is_tensor = torch.is_tensor(loader.load_rows(rows, "probe")[0])

@@ -131,6 +131,9 @@ def _run_network(activations: Tensor, patches: Tensor, queries: Tensor, step_cou
     height, width = activations.shape[2:]
     crop_height = min(height, max(math.isqrt(MAX_CROP_POSITIONS), MAX_CROP_POSITIONS // width))
     crop_width = min(width, MAX_CROP_POSITIONS // crop_height)
+    dtype = torch.bfloat16 if has_native_bfloat16() else torch.float32
+    activations = activations.to(dtype, memory_format=torch.channels_last)
+    patches = patches.contiguous(memory_format=torch.channels_last)
     for _ in range(step_count):
         rows = torch.randint(len(patches), (NETWORK_BATCH_SIZE,))
         top, left = (

@@ -5,7 +5,9 @@ import math
 import msgspec
 from msgspec.structs import replace
 
-from gpsl.planning.timing import Costs, Timing, estimate_timing
+from gpsl.audit.parallel import map_jobs
+from gpsl.planning.prefetch_timing import estimate_run
+from gpsl.planning.timing import Costs, Timing
 from gpsl.schedule.windows import WindowPlan
 from gpsl.simulation.population import build_population
 from gpsl.simulation.stalls import BYTES_PER_MBIT, build_link_profiles
@@ -65,13 +67,12 @@ def list_link_upgrades(
             uplinks_mbit_s=[c.uplink_mbit_s and c.uplink_mbit_s * factors.get(c, 1) for c in clients],
             downlinks_mbit_s=[c.downlink_mbit_s and c.downlink_mbit_s * factors.get(c, 1) for c in clients],
         )
-        return estimate_timing(replace(workload, network=network), windows, costs).train_s
+        return estimate_run(replace(workload, network=network), windows, costs).train_s
 
     busiest = sorted((c for c in clients if c.transfer_s), key=lambda client: -client.transfer_s)
-    upgrades = [
-        LinkUpgrade(client, estimate_train_s(busiest[:count]))
-        for count, client in enumerate(busiest[:LISTED_CLIENT_COUNT], 1)
+    counts = [count for count in range(1, len(busiest) + 1) if not LISTED_CLIENT_COUNT < count < len(busiest)]
+    times_s = map_jobs(lambda count: estimate_train_s(busiest[:count]), counts, workload.length.pool_size)
+    return [
+        LinkUpgrade(busiest[count - 1] if count <= LISTED_CLIENT_COUNT else None, train_s)
+        for count, train_s in zip(counts, times_s, strict=True)
     ]
-    if len(busiest) > LISTED_CLIENT_COUNT:
-        upgrades.append(LinkUpgrade(None, estimate_train_s(busiest)))
-    return upgrades

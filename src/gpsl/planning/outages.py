@@ -10,6 +10,7 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import ArrayLike
 
 from gpsl.planning.blocked_periods import BlockedPeriods, find_stall
 from gpsl.sampling.deferral import MAX_DEFERRAL_FRACTION, MAX_TOTAL_FRACTION
@@ -30,10 +31,30 @@ class _Stall(NamedTuple):
     """Of the windows in flight then."""
 
 
+class Removal(NamedTuple):
+    """Training continues without a client that holds `share` of the pool, from `start_s` to `resume_s`."""
+
+    share: float
+    start_s: float
+    resume_s: float
+
+
+def count_dropped_samples(
+    removals: list[Removal], times_s: ArrayLike, rows: ArrayLike, pool_size: int
+) -> float:
+    """Return the missed samples that exceed a return's limits. `rows` have committed at `times_s`."""
+    shares, *bounds_s = np.reshape(removals, (-1, 3)).T
+    first_rows, stop_rows = (np.interp(b, np.array(times_s, float), np.array(rows, float)) for b in bounds_s)
+    missed_rows, remaining_rows = stop_rows - first_rows, pool_size - first_rows % pool_size
+    is_dropped = missed_rows > np.minimum(MAX_TOTAL_FRACTION, MAX_RETURN_FRACTION / shares) * remaining_rows
+    return float((shares * missed_rows)[is_dropped].sum())
+
+
 class Outages:
     def __init__(self, workload: Workload) -> None:
         self._workload, self._length = workload, workload.length
         self.blocked_periods = BlockedPeriods(workload)
+        self.removals: list[Removal] = []
         self._stalls: dict[int, _Stall] = {}
         self._expired_stalls: set[_Stall] = set()
         self._removal_times_s: list[float] = []
@@ -59,6 +80,7 @@ class Outages:
         end_s = max(time_s, self.blocked_periods.find_removal_time(stall.awaited_s, timeout_s, resume_s))
         if end_s < resume_s and stall not in self._expired_stalls:
             self._expired_stalls.add(stall)
+            self.removals.append(Removal(share, end_s, resume_s))
             bisect.insort(self._removal_times_s, end_s)
         return end_s
 
@@ -69,14 +91,14 @@ class Outages:
 
 def estimate_outages(
     workload: Workload, windows: Sequence[WindowPlan], train_s: float
-) -> tuple[float, float]:
-    """Return what the stalls of `workload` add to a run of `train_s`, and the time of the blocked periods.
+) -> tuple[float, float, float]:
+    """Return what `workload`'s stalls add to `train_s`, the blocked periods' time, and the dropped samples.
 
     Only the stalls are events, and all forward and backward phases count as equally long, so the whole trace
-    is affordable. After `MAX_SIMULATED_OUTAGES`, both results are extrapolated.
+    is affordable. After `MAX_SIMULATED_OUTAGES`, the results are extrapolated.
     """
     if not train_s:
-        return 0.0, 0.0
+        return 0.0, 0.0, 0.0
     population = build_population(workload.population, workload.training.seed)
     shares, periods = population.sample_counts / workload.population.pool_size, BlockedPeriods(workload)
     links, rng = build_link_profiles(workload, population), np.random.default_rng(workload.training.seed)
@@ -86,6 +108,8 @@ def estimate_outages(
     stalls = sorted((*find_stall(links[client], 0.0), client) for client in np.flatnonzero(shares).tolist())
     requests: list[tuple[int, float, int]] = []  # The phase that needs a stalled client, its resume time.
     phase, waited_s, outage_count = 0, 0.0, 0
+    removals: list[Removal] = []
+    progress = [(0.0, 0)]  # Times, each with the completed phases.
     while phase < phase_count and (outage_count < MAX_SIMULATED_OUTAGES or not phase):
         next_phase = min(requests[0][0], phase_count) if requests else phase_count
         end_s = time_s = next_phase * phase_s + waited_s
@@ -107,10 +131,18 @@ def estimate_outages(
             _, resume_s, client = heapq.heappop(requests)
             row_count = (windows[phase // 2].delay_windows + 1) * window_rows
             timeout_s = _get_deferral_timeout_s(workload, shares[client], row_count, phase // 2 * window_rows)
-            end_s = max(end_s, periods.find_removal_time(time_s, timeout_s, resume_s))
+            if (removal_s := periods.find_removal_time(time_s, timeout_s, resume_s)) < resume_s:
+                removals.append(Removal(shares[client], removal_s, resume_s))
+            end_s = max(end_s, removal_s)
+        progress += [(time_s, phase), (end_s, phase)]
         waited_s += end_s - time_s
     blocked_s = periods.compute_total_s(phase * phase_s + waited_s)
-    return waited_s * phase_count / phase, blocked_s * phase_count / phase
+    times_s, phases = np.transpose(progress)
+    dropped_count = count_dropped_samples(
+        removals, times_s, phases * window_rows / 2, workload.length.pool_size
+    )
+    scale = phase_count / phase
+    return scale * waited_s, scale * blocked_s, scale * dropped_count
 
 
 def _get_deferral_timeout_s(workload: Workload, share: float, row_count: float, end_row: float) -> float:

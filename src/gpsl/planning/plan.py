@@ -1,5 +1,6 @@
 """`gpsl plan`: a run's expected time, traffic and memory, from a few measured steps of its Task."""
 
+import contextlib
 import functools
 import math
 import statistics
@@ -10,9 +11,11 @@ import msgspec
 import torch
 from msgspec.structs import replace
 
+from gpsl.audit.parallel import map_jobs
 from gpsl.client.datasets.sample_loader import SampleLoader
 from gpsl.client.passes.engine import ClientEngine
 from gpsl.client.passes.inputs import iterate_tensors
+from gpsl.errors import ConfigurationError
 from gpsl.model.loading import build_client_model, build_server_model, convert_task_errors
 from gpsl.model.tensors import WeightsCodec
 from gpsl.planning.calibration import measure_machine
@@ -22,9 +25,11 @@ from gpsl.planning.exposure import Exposure, count_equations
 from gpsl.planning.input_kinds import is_channels_last
 from gpsl.planning.link_upgrades import ClientLoad, LinkUpgrade, list_client_loads, list_link_upgrades
 from gpsl.planning.picture import draw_comparison
+from gpsl.planning.prefetch_timing import estimate_run
 from gpsl.planning.privacy_statement import build_privacy_statement
 from gpsl.planning.readable_rows import load_readable_rows, select_probe_rows
-from gpsl.planning.timing import Costs, SharedMachine, estimate_timing
+from gpsl.planning.recipes import Recipe, choose_store_bytes, replace_schedule, replace_store
+from gpsl.planning.timing import Costs, SharedMachine
 from gpsl.replica.trainer.optimizers.checks import compute_adam_rate
 from gpsl.replica.trainer.state.halves import SplitModel
 from gpsl.schedule.forecast import forecast_windows
@@ -75,6 +80,9 @@ class Plan(Forecast, frozen=True):
     exact_train_s: float
     drop_guard_s: float
     """The part of `train_s` in which the absent clients exceed `max_drop_fraction`."""
+    recipes: list[Recipe]
+    prefetch_bound_s: float
+    """The time of the frozen recipe with a store of any size."""
     machine: SharedMachine | None
     lower_bounds_s: dict[str, float]
     """The run's time if nothing else cost any, in descending order. The first is the bottleneck."""
@@ -89,6 +97,14 @@ class Plan(Forecast, frozen=True):
     privacy_statement: list[str]
     picture: bytes | None
     """A PNG file of held-out images and their reconstructions at the current cut. None without images."""
+
+
+class CutResults(msgspec.Struct, frozen=True):
+    """These fields of a `Plan`."""
+
+    cuts: list[Cut]
+    privacy_statement: list[str]
+    picture: bytes | None
 
 
 class _Schedule(NamedTuple):
@@ -107,31 +123,73 @@ def build_plan(request: PlanRequest) -> Plan:
     best_windows = best_schedule.windows if best_schedule else windows
     machine = _calibrate_machine(request, best_windows, measurement) if request.calibrates else None
 
-    def build_forecast(schedule: str, windows: list[WindowPlan], train_s: float | None = None) -> Forecast:
-        simulation_s = estimate_timing(workload, windows, costs, machine).train_s if machine else None
-        return Forecast(schedule, train_s or estimate_timing(workload, windows, costs).train_s, simulation_s)
-
-    automatic = automatic_best = None
-    if trains_client and not (training.automatic_schedule or training.has_explicit_windows):
-        automatic_workload = replace(workload, training=replace(training, automatic_schedule=True))
-        automatic, automatic_best = _forecast_schedules(automatic_workload, engine, sizes)
-    timing = estimate_timing(workload, windows, costs)
-    bounds_s = timing.busy_s | {WAITING: estimate_timing(workload, windows, Costs()).train_s}
-    clients = list_client_loads(workload, request.client_names, timing)
     exact_windows = [WindowPlan(1, 0)] * length.total_steps
     is_exact = not trains_client or all(
         window[:3] == exact_windows[0][:3] for window in windows + best_windows
     )
-    cuts, privacy_statement, picture = _measure_cuts(loader, request.reconstruction_iterations)
+    automatic_workload, automatic, automatic_best = (
+        replace_schedule(workload, automatic_schedule=True),
+        None,
+        None,
+    )
+    if trains_client and is_exact and not training.automatic_schedule:
+        with contextlib.suppress(ConfigurationError):  # Another setting may exclude it.
+            automatic, automatic_best = _forecast_schedules(automatic_workload, engine, sizes)
+    schedules = {
+        "own": _Schedule(schedule, windows),
+        "best": best_schedule,
+        "automatic": automatic,
+        "automatic best": automatic_best,
+    }
+    estimates = {
+        (name, is_shared): functools.partial(
+            estimate_run, workload, entry.windows, costs, machine if is_shared else None
+        )
+        for name, entry in schedules.items()
+        if entry
+        for is_shared in {False, bool(machine)}
+    }
+    estimates[WAITING, False] = functools.partial(
+        estimate_run, workload, windows, Costs(stored_row_bytes=costs.stored_row_bytes)
+    )
+    if not is_exact:
+        estimates["exact", False] = functools.partial(
+            estimate_run, replace_schedule(workload), exact_windows, costs
+        )
+    timings = dict(
+        zip(estimates, map_jobs(lambda key: estimates[key](), estimates, length.pool_size), strict=True)
+    )
+
+    def build_forecast(name: str) -> Forecast | None:
+        if (entry := schedules[name]) is None:
+            return None
+        return Forecast(
+            entry.description, timings[name, False].train_s, timings[name, True].train_s if machine else None
+        )
+
+    timing = timings["own", False]
+    exact_timing = timings.get(("exact", False), timing)
+    recipes = [Recipe.from_timing("exact", replace_schedule(workload), exact_timing)] if trains_client else []
+    if not is_exact:
+        recipes.append(Recipe.from_timing("stale windows", workload, timing))
+    elif automatic:
+        recipes.append(Recipe.from_timing("stale windows", automatic_workload, timings["automatic", False]))
+    frozen_recipe, prefetch_bound_s = _build_frozen_recipe(workload, engine, measurement)
+    bounds_s = timing.busy_s | {WAITING: timings[WAITING, False].train_s}
+    clients = list_client_loads(workload, request.client_names, timing)
     return Plan(
-        **msgspec.structs.asdict(build_forecast(schedule, windows, timing.train_s)),
-        best_case=build_forecast(*best_schedule) if best_schedule else None,
-        automatic=build_forecast(*automatic) if automatic else None,
-        automatic_best_case=build_forecast(*automatic_best) if automatic_best else None,
+        schedule=schedule,
+        train_s=timing.train_s,
+        simulation_s=timings["own", True].train_s if machine else None,
+        best_case=build_forecast("best"),
+        automatic=build_forecast("automatic"),
+        automatic_best_case=build_forecast("automatic best"),
+        recipes=[*recipes, frozen_recipe],
+        prefetch_bound_s=prefetch_bound_s,
         total_steps=length.total_steps,
         epoch_s=timing.train_s * length.pool_size / (length.total_steps * length.batch_size),
         has_exact_schedule=is_exact,
-        exact_train_s=(timing if is_exact else estimate_timing(workload, exact_windows, costs)).train_s,
+        exact_train_s=exact_timing.train_s,
         drop_guard_s=timing.drop_guard_s,
         machine=machine,
         lower_bounds_s=dict(sorted(bounds_s.items(), key=lambda item: -item[1])),
@@ -149,11 +207,39 @@ def build_plan(request: PlanRequest) -> Plan:
         costs=costs,
         trainer_threads=measurement.thread_count,
         clients=clients,
-        cuts=cuts,
         exposure=_measure_exposure(request, windows, loader, sizes.client_gradient_bytes // 4),
-        privacy_statement=privacy_statement,
-        picture=picture,
+        **msgspec.structs.asdict(_measure_cuts(loader, request.reconstruction_iterations)),
     )
+
+
+def measure_cuts(request: PlanRequest) -> CutResults:
+    """The slowest part of `build_plan`, for a process of its own."""
+    return _measure_cuts(open_dataset(request)[1], request.reconstruction_iterations)
+
+
+def _build_frozen_recipe(
+    workload: Workload, engine: ClientEngine, measurement: Measurement
+) -> tuple[Recipe, float]:
+    """Return the recipe with the workload's store or else a recommended one, and its time with any store."""
+    training, sizes = workload.training, measurement.sizes
+    frozen = replace_schedule(workload) if sizes.client_gradient_bytes else workload
+    sizes = replace(
+        sizes,
+        client_gradient_bytes=0,
+        state_bytes=sizes.state_bytes - sizes.integrator_state_bytes,
+        integrator_state_bytes=0,
+    )
+    windows = _forecast_schedules(frozen, engine, sizes)[0].windows
+
+    def build_recipe(store_bytes: int) -> Recipe:
+        stored = replace_store(frozen, store_bytes)
+        return Recipe.from_timing(
+            "frozen with prefetch", stored, estimate_run(stored, windows, measurement.costs)
+        )
+
+    run_bytes = workload.length.total_steps * training.batch_size * sizes.sample_bytes
+    store_bytes, bound_s = choose_store_bytes(run_bytes, lambda byte_count: build_recipe(byte_count).train_s)
+    return build_recipe(training.max_prefetch_bytes or store_bytes), bound_s
 
 
 def _forecast_schedules(
@@ -279,8 +365,7 @@ def _has_varying_activations(request: PlanRequest, loader: SampleLoader) -> bool
     )
 
 
-def _measure_cuts(loader: SampleLoader, iteration_count: int) -> tuple[list[Cut], list[str], bytes | None]:
-    """Return the `cuts`, the `privacy_statement` and the `picture` of a `Plan`."""
+def _measure_cuts(loader: SampleLoader, iteration_count: int) -> CutResults:
     task, training, cpu = loader.engine.task, loader.engine.training, torch.device("cpu")
     min_count, max_count = RECONSTRUCTION_SAMPLE_LIMITS
     torch.set_num_threads(1)  # More threads change the rounding, and are far slower on busy cores.
@@ -293,4 +378,6 @@ def _measure_cuts(loader: SampleLoader, iteration_count: int) -> tuple[list[Cut]
         cuts, results = list_cuts(*halves, inputs, len(rows), iteration_count, training.activation_dtype)
     recoveries = [result.recovery for result in results]
     pictures = (draw_comparison(r.originals, r.estimates) for r in results if r.recovery.kind == "image")
-    return cuts, build_privacy_statement(recoveries, len(rows), iteration_count), next(pictures, None)
+    return CutResults(
+        cuts, build_privacy_statement(recoveries, len(rows), iteration_count), next(pictures, None)
+    )

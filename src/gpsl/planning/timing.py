@@ -13,10 +13,11 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
 from gpsl.planning.blocked_periods import disable_stalls
 from gpsl.planning.client_timing import Clients, Floats, Indices, Resource
-from gpsl.planning.outages import estimate_outages
+from gpsl.planning.outages import count_dropped_samples, estimate_outages
 from gpsl.schedule.windows import WindowPlan
 from gpsl.simulation.workload import Workload
 
@@ -52,6 +53,8 @@ class Costs:
     """The time for which a client waits for its disk before each forward reply."""
     activation_bytes: int = 0
     """One sample's activations and label. Bytes on a client's link count after compression."""
+    stored_row_bytes: int = 0
+    """The same without compression."""
     activation_gradient_bytes: int = 0
     weight_bytes: int = 0
     weight_gradient_bytes: int = 0
@@ -100,6 +103,17 @@ class Timing:
     """Like `upload_bytes`, by client."""
     drop_guard_s: float
     """The part of `train_s` in which too many clients are absent for any to depart."""
+    dropped_samples: float
+
+    def add_timing(self, later: "Timing") -> "Timing":
+        return Timing(
+            self.train_s + later.train_s,
+            {name: busy_s + later.busy_s.get(name, 0.0) for name, busy_s in self.busy_s.items()},
+            self.upload_bytes + later.upload_bytes,
+            self.download_bytes + later.download_bytes,
+            self.drop_guard_s + later.drop_guard_s,
+            self.dropped_samples + later.dropped_samples,
+        )
 
 
 def estimate_timing(
@@ -119,17 +133,20 @@ def estimate_timing(
         simulated_windows += [(plan, window_count / simulated_count)] * simulated_count
     is_shortened = len(simulated_windows) < len(windows)
     is_outage = [is_shortened and table.median_ms >= MIN_OUTAGE_MS for table in workload.stalls]
-    simulated = disable_stalls(workload, is_outage)
+    simulated = disable_stalls(replace(workload, off_periods=()) if is_shortened else workload, is_outage)
     if machine:
         timing = _SharedMachineSimulation(simulated, simulated_windows, costs, machine).run_windows()
     else:
         timing = _Simulation(simulated, simulated_windows, costs).run_windows()
-    if not any(is_outage):
+    if not (any(is_outage) or (is_shortened and workload.off_periods)):
         return timing
     outage_workload = disable_stalls(workload, [not value for value in is_outage])
-    wait_s, blocked_s = estimate_outages(outage_workload, windows, timing.train_s)
+    wait_s, blocked_s, dropped_samples = estimate_outages(outage_workload, windows, timing.train_s)
     return dataclasses.replace(
-        timing, train_s=timing.train_s + wait_s, drop_guard_s=timing.drop_guard_s + blocked_s
+        timing,
+        train_s=timing.train_s + wait_s,
+        drop_guard_s=timing.drop_guard_s + blocked_s,
+        dropped_samples=dropped_samples,
     )
 
 
@@ -143,6 +160,7 @@ class _Simulation:
     def __init__(self, workload: Workload, windows: list[tuple[WindowPlan, float]], costs: Costs) -> None:
         self._windows, self._costs = windows, costs
         self._batch_size, self._follower_count = workload.training.batch_size, workload.cluster.replicas - 1
+        self._pool_size = workload.population.pool_size
         self._rng = np.random.default_rng(workload.training.seed)
         self._clients = Clients(workload)
         self._trainer, self._disk, self._egress, self._ingress = (Resource() for _ in range(4))
@@ -175,12 +193,15 @@ class _Simulation:
         train_s = float(np.diff(self._commit_times_s) @ [weight for _, weight in self._windows])
         simulated_s = float(self._commit_times_s[-1])
         blocked_s = clients.outages.blocked_periods.compute_total_s(simulated_s)
+        step_counts = [0, *(plan.step_count * weight for plan, weight in self._windows)]
+        rows = np.cumsum(step_counts) * self._batch_size
         return Timing(
             train_s,
             {name: float(resource.busy_s.max()) for name, resource in resources.items()},
             clients.upload_bytes,
             clients.download_bytes,
             blocked_s and blocked_s * train_s / simulated_s,
+            count_dropped_samples(clients.outages.removals, self._commit_times_s, rows, self._pool_size),
         )
 
     def _schedule_phase(self, time_s: float, window: int, start_phase: Callable[[float, int], None]) -> None:

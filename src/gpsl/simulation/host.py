@@ -41,7 +41,8 @@ class _Host:
         self._config = config
         self._directory = SimulationDirectory(Path(config.output_directory))
         self._population = build_population(config.workload.population, config.workload.training.seed)
-        self._profiles = build_link_profiles(config.workload, self._population)
+        workload = msgspec.structs.replace(config.workload, off_periods=())  # The launcher applies those.
+        self._profiles = build_link_profiles(workload, self._population)
         self._resources = ComputeResources(select_device(config.device))
         self._network = HostNetwork()
         self._links: dict[int, SimulatedLink] = {}

@@ -13,6 +13,7 @@ import numpy as np
 
 from gpsl.simulation.population import Population
 from gpsl.simulation.seeding import Stream, build_rng
+from gpsl.simulation.timetable import ClientTimetable, Timetable
 from gpsl.simulation.workload import StallSettings, Workload
 
 BYTES_PER_MBIT = 125_000
@@ -88,7 +89,7 @@ class LinkProfile:
         self.has_slow_start = has_slow_start
         self.one_way_delay_s = one_way_delay_s
         self.bytes_per_s = self.downlink_bytes_per_s = bytes_per_s
-        self._processes: list[_StallProcess] = []
+        self._processes: list[_StallProcess | ClientTimetable] = []
         self._running_from_s = self._running_until_s = 0.0  # The running period of the last query.
 
     def get_resume_time(self, time_s: float) -> float:
@@ -114,7 +115,7 @@ class LinkProfile:
 
 
 def build_link_profiles(workload: Workload, population: Population) -> list[LinkProfile]:
-    """Return one profile per client, as a function of the workload and its `training.seed`."""
+    """Return one profile per client, as a function of the workload. Its off periods count as stalls."""
     seed, network, client_count = workload.training.seed, workload.network, len(population.sample_counts)
     rng = build_rng(seed, Stream.NETWORK)
 
@@ -144,4 +145,6 @@ def build_link_profiles(workload: Workload, population: Population) -> list[Link
             distribution = _StallDistribution(settings)
             for client in population.select_clients(settings.clients, _STALL_SELECTOR_SALT + table_index):
                 profiles[client]._processes.append(_StallProcess(distribution, seed, (table_index, client)))
+    for timetable in Timetable(workload.off_periods, population).list_client_timetables():
+        profiles[timetable.client]._processes.append(timetable)
     return profiles

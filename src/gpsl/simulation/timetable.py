@@ -3,10 +3,12 @@
 import math
 from dataclasses import dataclass
 
+from gpsl.errors import ConfigurationError
 from gpsl.simulation.population import Population
 from gpsl.simulation.workload import OffPeriod
 
 _SELECTOR_SALT = 2**33
+_MAX_ADJACENT_PERIODS = 10_000
 _TICKS_PER_S = 10**6
 """Times are computed in integer ticks, so that the end of one shift equals the start of the next."""
 
@@ -34,6 +36,26 @@ class _Schedule:
         return False, last_start + (self.period or math.inf)
 
 
+@dataclass(frozen=True)
+class ClientTimetable:
+    """The off periods of one client, with the interface of a stall process."""
+
+    client: int
+    schedules: list[_Schedule]
+
+    def find_period(self, time_s: float) -> tuple[bool, float, float]:
+        """Return whether the client is off at `time_s`, that time, and when its state changes."""
+        now = first_tick = _convert_to_ticks(time_s)
+        for _ in range(_MAX_ADJACENT_PERIODS):
+            states = [schedule.get_state(now) for schedule in self.schedules]
+            if ends := [end for is_off, end in states if is_off]:
+                now = int(max(ends))
+            else:
+                end = now if now > first_tick else min(start for _, start in states)
+                return now > first_tick, time_s, end / _TICKS_PER_S
+        raise ConfigurationError(f"off_periods keep client {self.client} off forever, from {time_s:g} s on")
+
+
 class Timetable:
     """The union of the off periods. A client is off from a period's start until just before its end."""
 
@@ -46,7 +68,16 @@ class Timetable:
                 _convert_to_ticks(table.period_s) if table.period_s else None,
             )
             for index, table in enumerate(off_periods)
+            if _convert_to_ticks(table.duration_s)
         ]
+
+    def list_client_timetables(self) -> list[ClientTimetable]:
+        """Return one for each client that has an off period."""
+        schedules: dict[int, list[_Schedule]] = {}
+        for schedule in self._schedules:
+            for client in schedule.clients:
+                schedules.setdefault(client, []).append(schedule)
+        return [ClientTimetable(*item) for item in schedules.items()]
 
     def get_off_clients(self, time_s: float) -> set[int]:
         now = _convert_to_ticks(time_s)
