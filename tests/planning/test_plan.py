@@ -10,7 +10,7 @@ import torch
 from msgspec.structs import replace
 from torch import nn
 
-from gpsl.cli.plan_report import format_duration, format_plan
+from gpsl.cli.plan_report import format_duration, format_forecast
 from gpsl.planning import costs, timing
 from gpsl.planning.plan import WAITING, PlanRequest, build_plan
 from gpsl.replica.trainer.engine import TrainingEngine
@@ -113,7 +113,7 @@ def test_headline_includes_a_failed_trial(monkeypatch):
     unfreezing = build_plan(build_request(f"{__name__}:UnfreezingTask"))  # Its ramp starts twice.
     assert unfreezing.best_case is None
     assert unfreezing.lower_bounds_s[WAITING] > 1.3 * successor.lower_bounds_s[WAITING]
-    lines = format_plan(plan, request.workload)
+    lines = format_forecast(plan, request.workload)
     assert format_duration(plan.train_s) in lines[0]
     assert any("Links:" in line and "unlimited" in line for line in lines)
 
@@ -124,7 +124,7 @@ def test_default_plan_is_exact_and_has_the_times_of_the_automatic_schedule():
     plan = build_plan(request)
     assert (plan.schedule, plan.best_case, plan.train_s) == ("1 x 1", None, plan.exact_train_s)
     assert plan.automatic_best_case.train_s < plan.automatic.train_s < plan.train_s / 10
-    text = "\n".join(format_plan(plan, request.workload))
+    text = "\n".join(format_forecast(plan, request.workload))
     assert format_duration(plan.automatic.train_s) in text and "training.automatic_schedule = true" in text
     exact, stale, frozen = plan.recipes
     assert (exact.train_s, stale.train_s) == (plan.train_s, plan.automatic.train_s)
@@ -181,7 +181,7 @@ def test_long_windows_of_frozen_client_layers_are_exact_training():
     request = build_request(f"{__name__}:FrozenSyntheticTask", is_automatic=False)
     plan = build_plan(request)
     assert plan.schedule.startswith("256 x") and plan.exact_train_s == plan.train_s
-    assert any("(this schedule is exact)" in line for line in format_plan(plan, request.workload))
+    assert any("(this schedule is exact)" in line for line in format_forecast(plan, request.workload))
 
 
 @pytest.mark.usefixtures("short_measurements")

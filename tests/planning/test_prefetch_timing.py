@@ -58,7 +58,7 @@ def test_each_change_of_shift_trains_one_full_store(store_rows, expected_s):
 
 
 def test_recommended_store_is_the_smallest_that_outlasts_the_outage():
-    outage = [{"clients": "all", "start_s": 100, "duration_s": 300}]
+    outage = [{"clients": "all", "start_s": 100, "duration_s": 400}]
     store_bytes, bound_s = choose_store_bytes(
         10_240 * ROW_BYTES,
         lambda size: estimate_time(FROZEN * 1024, outage, size // ROW_BYTES, step_s=1).train_s,

@@ -10,7 +10,7 @@ from torch.utils.data import TensorDataset
 
 import gpsl
 from gpsl.cli.plan import write_picture
-from gpsl.cli.plan_report import format_plan
+from gpsl.cli.plan_report import format_privacy
 from gpsl.planning import costs, reconstruction
 from gpsl.planning.cuts import list_cuts
 from gpsl.planning.plan import PlanRequest, build_plan
@@ -254,7 +254,7 @@ def write_workload(directory, sample_counts):
 def test_no_result_reads_as_an_assurance(tmp_path, sample_counts, iteration_count, expected_texts):
     workload = load_workload(write_workload(tmp_path, sample_counts), [], [])
     plan = build_plan(PlanRequest(workload, [], "cpu", 1e4, None, ["a", "b"], iteration_count, False))
-    text = " ".join(format_plan(plan, workload))
+    text = " ".join(format_privacy(plan))
     for expected in (*expected_texts, "They are not anonymous", "no evidence of protection"):
         assert expected in text
 

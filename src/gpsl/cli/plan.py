@@ -69,7 +69,7 @@ def run_plan(
 
     from msgspec.structs import asdict, replace
 
-    from gpsl.cli.plan_report import format_plan
+    from gpsl.cli.plan_report import format_forecast, format_privacy
     from gpsl.planning.plan import PlanRequest, build_plan, measure_cuts
     from gpsl.planning.workers import WorkerPool
     from gpsl.processes import count_usable_cores
@@ -88,6 +88,8 @@ def run_plan(
         plan = pool.submit_call(
             build_plan, replace(request, reconstruction_iterations=0) if cuts else request
         ).result()
+        if not as_json:
+            print_lines(*format_forecast(plan, workload), "")
         if cuts:
             plan = replace(plan, **asdict(cuts.result()))
     picture_path = (
@@ -96,7 +98,7 @@ def run_plan(
     if as_json:
         print_json(asdict(plan) | {"picture": picture_path and str(picture_path)})
         return
-    print_lines(*format_plan(plan, workload, picture_path))
+    print_lines(*format_privacy(plan, picture_path))
     if device == "cpu" and step_ms is None and plan.costs.step_s > SLOW_STEP_S:
         print_lines(
             "",

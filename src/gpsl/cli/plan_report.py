@@ -27,25 +27,31 @@ def format_duration(seconds: float) -> str:
     return f"{seconds:.1f} s"
 
 
-def format_plan(plan: Plan, workload: Workload, picture_path: Path | None = None) -> list[str]:
+def format_forecast(plan: Plan, workload: Workload) -> list[str]:
     bounds = [[name, format_duration(seconds)] for name, seconds in plan.lower_bounds_s.items()]
     tables = (
         [["If only this cost time", "Run"], *bounds],
         *([_build_upgrade_table(plan)] if plan.link_upgrades else []),
         _build_traffic_table(plan),
+    )
+    summary = format_table(_build_summary(plan, workload))
+    return _join_blocks([summary, _format_recipes(plan), *map(format_table, tables)])
+
+
+def format_privacy(plan: Plan, picture_path: Path | None = None) -> list[str]:
+    tables = (
         _build_cut_table(plan),
         *([_build_exposure_table(plan.exposure)] if plan.exposure else []),
     )
     paragraphs = [f"Privacy: {plan.privacy_statement[0]}", *plan.privacy_statement[1:]]
-    blocks = [
-        format_table(_build_summary(plan, workload)),
-        _format_recipes(plan),
-        *map(format_table, tables),
-        *(textwrap.wrap(text, PARAGRAPH_WIDTH) for text in paragraphs),
-    ]
+    blocks = [*map(format_table, tables), *(textwrap.wrap(text, PARAGRAPH_WIDTH) for text in paragraphs)]
     if picture_path:
         caption = "It shows a client's original images above their reconstructions. Protect it like its data."
         blocks.append([f"Picture: {picture_path}", caption])
+    return _join_blocks(blocks)
+
+
+def _join_blocks(blocks: list[list[str]]) -> list[str]:
     return [line for block in blocks for line in ("", *block)][1:]
 
 

@@ -106,6 +106,8 @@ def measure_costs(request: CostRequest, engine: ClientEngine, loader: SampleLoad
     batch_size, value_count = engine.training.batch_size, math.prod(loader.layout.activation.shape)
     reduced_size = max(MIN_REDUCED_BATCH_SIZE, REDUCED_BATCH_VALUES // max(1, value_count))
     reduced_size -= reduced_size % MIN_REDUCED_BATCH_SIZE  # Threads divide the rows evenly.
+    if request.step_s is None:
+        reduced_size *= 2  # This halves the error from the step's fixed cost.
     if engine.device.type == "cpu" and 2 * reduced_size < batch_size:
         with contextlib.suppress(TaskError):  # The Task may need its own batch size.
             measurement = _measure_batch(request, engine, loader, reduced_size)

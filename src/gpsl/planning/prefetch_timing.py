@@ -21,7 +21,7 @@ from gpsl.simulation.workload import Workload
 OPEN_WINDOW_COUNT = 3
 MIN_SLICE_COUNT = 256
 SLICES_PER_LEAD = 16
-MAX_SIMULATED_SLICES = 1024
+MAX_SIMULATED_SLICES = 8192
 MAX_SIMULATED_S = 14 * 86_400
 """Beyond either limit, the results are extrapolated."""
 
@@ -112,8 +112,10 @@ class _Prefetch:
 
     def run_slices(self, start_s: float) -> Timing:
         workload, periods = self._workload, BlockedPeriods(self._workload)
-        slice_count = max(MIN_SLICE_COUNT, math.ceil(SLICES_PER_LEAD * self._row_count / self._lead_rows))
-        lead_slices = round(slice_count * self._lead_rows / self._row_count)
+        lead_count = self._row_count / self._lead_rows
+        slices_per_lead = min(SLICES_PER_LEAD, max(OPEN_WINDOW_COUNT, MAX_SIMULATED_SLICES // lead_count))
+        slice_count = max(MIN_SLICE_COUNT, math.ceil(slices_per_lead * lead_count))
+        lead_slices = round(slice_count / lead_count)
         clock, timeout_s = self._build_clock(), workload.cluster.departure_timeout_s
         work_s, ingested_s = self._client_s / slice_count, 0.0
         uploaded_s: Floats = np.zeros(len(self._shares))
