@@ -20,6 +20,7 @@ from gpsl.protocol import client_messages, operator_messages
 from gpsl.protocol.signed_revocations import RevocationSigner
 from gpsl.replica.gateway.blob_transfers import BlobTransfers
 from gpsl.replica.gateway.core import Gateway
+from gpsl.replica.gateway.event_buffer import EventBuffer
 from gpsl.replica.gateway.history_queue import Timers
 from gpsl.replica.gateway.pacing import Pacer
 from gpsl.replica.gateway.peer import Peer
@@ -61,25 +62,17 @@ async def serve_gateway(config: GatewayConfig, coordinator_socket: socket.socket
     loop = asyncio.get_running_loop()
     files = ReplicaFiles(Path(config.state_directory))
     closed = asyncio.Event()
-    events: list[local.GatewayEvent] = []
-
-    def flush_events() -> None:
-        coordinator.send(local.GatewayEvents(events))
-        events.clear()
-
-    def emit_event(event: local.GatewayEvent) -> None:
-        if not events:
-            loop.call_soon(flush_events)
-        events.append(event)
+    events = EventBuffer(lambda message: coordinator.send(message), loop)
 
     def handle_command(command: local.GatewayCommand) -> None:
+        events.expect_results(command)
         gateway.handle_command(command)
         timer.set_interval(gateway.heartbeat_interval_s)
 
     credentials = Credentials.from_directory(Path(config.bundle_directory))
     signer = RevocationSigner(credentials)
     gateway = Gateway(
-        emit_event,
+        events.add_event,
         lambda run_id: ChainFile(files.get_chain_path(run_id)),
         Arena(config.arena_descriptor),
         Pacer(time.monotonic, loop.call_later),
@@ -89,7 +82,7 @@ async def serve_gateway(config: GatewayConfig, coordinator_socket: socket.socket
         timers=Timers(time.monotonic, loop.call_later),
     )
     timer = HeartbeatTimer(gateway.heartbeat_interval_s, gateway.handle_heartbeat_timer)
-    coordinator = Connection(
+    coordinator: Connection = Connection(
         msgspec.msgpack.Decoder(local.GatewayCommand), handle_command, lambda _: closed.set()
     )
     coordinator.encoder = BufferChannel(config.buffer_descriptor).encoder
@@ -99,7 +92,7 @@ async def serve_gateway(config: GatewayConfig, coordinator_socket: socket.socket
     servers = [
         await loop.create_server(
             lambda: TlsServerStream(
-                context, _accept_connection(gateway, emit_event, files, budget, signer.authority)
+                context, _accept_connection(gateway, events.add_event, files, budget, signer.authority)
             ),
             sock=socket.socket(fileno=descriptor),
             backlog=LISTEN_BACKLOG,
