@@ -1,6 +1,7 @@
 """Answers one run's requests from one client's data, and records the samples that it loads."""
 
 import itertools
+import os
 from collections import deque
 from collections.abc import Callable, Generator
 from pathlib import Path
@@ -32,6 +33,7 @@ from gpsl.client.passes.chunks import (
     run_chunk_forward,
     split_request,
 )
+from gpsl.client.passes.early_loads import EarlyLoads
 from gpsl.client.passes.engine import ClientEngine
 from gpsl.client.passes.read_ahead import ReadAhead
 from gpsl.client.passes.sealed_labels import SealedLabels
@@ -86,6 +88,7 @@ class ClientWorker:
         self.chain = ClientChain(
             announcement.run_id, ChainFiles(run_directory, announcement.run_id, syncs_records)
         )
+        self._chain_path = str(run_directory / CHAIN_FILE_NAME)
         self._sealed_labels = SealedLabels(run_directory)
         self._engine = engine
         self._announcement = announcement
@@ -105,6 +108,7 @@ class ClientWorker:
             run_directory, context.client_id, engine.training.batch_size, syncs_records, UPLOAD_FILE_PREFIX
         )
         self._uploader = RowUploader(self._epochs, self._append_upload_records)
+        self._early_loads = EarlyLoads(self._epochs)
         self._read_ahead = ReadAhead(
             lambda request: prefetch_chunks(split_request(self._epochs, request, request.first_row))
         )
@@ -127,7 +131,7 @@ class ClientWorker:
         self._splits.trained_images.handle_withdrawal()
 
     def _restore_records(self) -> None:
-        if not (self._run_directory / CHAIN_FILE_NAME).exists():
+        if not os.access(self._chain_path, os.F_OK):
             restore_run_directory(self._run_directory, self.chain)
             write_previous_run_id(self._run_directory, self._previous_run_id)
 
@@ -144,7 +148,8 @@ class ClientWorker:
         discard_failed_datasets(self._epochs, identify_request(job.request))
         allocation = job.request.allocation
         data = self._epochs.data_by_epoch.get(allocation.epoch) if allocation else None
-        if data and data.allocation == allocation and data.loader.can_prefetch:
+        can_prefetch = data and data.allocation == allocation and data.loader.can_prefetch
+        if can_prefetch and not self._early_loads.has_window(job.request.spec):
             self._read_ahead.add_request(job.request)
         return self._compute_activations(job)
 
@@ -155,7 +160,10 @@ class ClientWorker:
             if tail_count := len(positions) - request.head_allocation.head_count:
                 preload_tail(self._epochs, request.allocation, positions[:tail_count], request.spec.window)
                 yield
-        chunks = split_request(self._epochs, request, request.first_row)
+        chunks = [
+            self._early_loads.attach_batch(request.spec.attempt, chunk)
+            for chunk in split_request(self._epochs, request, request.first_row)
+        ]
         self._epochs.set_training_epoch(request.allocation.epoch if request.allocation else 0)
         self._engine.discard_windows(job.link_count - 1)
         if request.revision:
@@ -227,6 +235,11 @@ class ClientWorker:
             self._record_samples(job, chunks, join_parts(label_parts), images)
         assert total is not None
         return wire.BackwardReply(job.request_key, encode_tensor(total), self._get_checksums(request, chunks))
+
+    def load_early(
+        self, request: wire.ForwardRequest, rows: wire.UpcomingRows
+    ) -> Generator[None, None, None]:
+        return self._early_loads.load_rows(request, rows)
 
     def check_validation_dataset(self) -> None:
         self._validation.check_dataset()

@@ -116,6 +116,16 @@ class Hello(Message, tag="Hello"):
 HELLO = Hello(PROTOCOL_VERSION, RELEASE, min_protocol_version=MIN_PROTOCOL_VERSION)
 
 
+class PaddingRequest(Message, tag="PaddingRequest"):
+    """The client's connection has no bandwidth limit, so the gateway may send it `Padding` once."""
+
+
+class Padding(Message, tag="Padding"):
+    """Lets TCP measure the link. A client returns it unchanged."""
+
+    content: memoryview
+
+
 class Join(Message, tag="Join"):
     term: int
     run_id: bytes
@@ -463,6 +473,14 @@ class GradientRows(Message, tag="GradientRows"):
     activation_gradients: memoryview
 
 
+class UpcomingRows(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """The predicted window and consecutive positions of a client's next `ForwardRequest`."""
+
+    window: Count
+    first_position: Count
+    row_count: Count
+
+
 class BackwardRequest(Message, tag="BackwardRequest"):
     attempt: int
     window: int
@@ -476,6 +494,7 @@ class BackwardRequest(Message, tag="BackwardRequest"):
     """Changes when the leader trains the attempt's windows again, and with it the masks."""
     holds_sum_key: bool = False
     """Whether the client also adds the mask that only its `SumKey` removes."""
+    upcoming_rows: UpcomingRows | None = None
 
 
 class SumKeyRequest(Message, tag="SumKeyRequest"):
@@ -534,6 +553,8 @@ ClientMessage = (
     | Heartbeat
     | Join
     | Pong
+    | PaddingRequest
+    | Padding
     | UploadOffer
     | CancelUploads
     | PackageRequest
@@ -562,6 +583,7 @@ GatewayMessage = (
     | RevocationUpdate
     | Probe
     | Ping
+    | Padding
     | UploadGrant
     | ChainUpdate
     | PackagePart

@@ -13,6 +13,7 @@ from concurrent.futures import Future
 from aiohappyeyeballs import AddrInfoType, start_connection
 
 from gpsl.transport.bandwidth import BandwidthLimiter
+from gpsl.transport.congestion import avoid_slow_start_after_idle
 from gpsl.transport.connection import report_partial_record
 from gpsl.transport.proxy import Proxy, is_proxy_bypassed, load_proxy, request_tunnel
 
@@ -110,6 +111,7 @@ async def _connect_socket(candidates: list[AddrInfoType]) -> socket.socket:
     except RuntimeError as error:  # uvloop raises it for some socket errors.
         raise OSError(str(error)) from error
     stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    avoid_slow_start_after_idle(stream)
     if sys.platform == "linux":
         stream.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
         stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, KEEPALIVE_INTERVAL_S)

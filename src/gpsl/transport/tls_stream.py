@@ -10,6 +10,7 @@ import contextlib
 import ssl
 from typing import Any, cast
 
+from gpsl.transport.congestion import avoid_slow_start_after_idle
 from gpsl.transport.connection import report_partial_record
 
 MAX_PLAINTEXT_BYTES = 2**14
@@ -33,6 +34,8 @@ class TlsServerStream(asyncio.Protocol, asyncio.Transport):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._tcp = cast(asyncio.Transport, transport)
+        if stream := transport.get_extra_info("socket"):
+            avoid_slow_start_after_idle(stream)
         self._abort_timer = asyncio.get_running_loop().call_later(HANDSHAKE_TIMEOUT_S, self.abort)
 
     def connection_lost(self, exc: Exception | None) -> None:

@@ -138,6 +138,9 @@ class HashWorker:
             gradient = math.nan
         return wire.BackwardReply(job.request_key, model.encode_values(gradient))
 
+    def load_early(self, request, rows):
+        yield from ()
+
     def check_validation_dataset(self):
         """The simulated validation set always loads. A defect fails only its pass."""
 

@@ -58,6 +58,7 @@ Computation = Generator[wire.RowPart | None, None, wire.ClientMessage]
 """Yields between chunks, with a leading part of its reply if one is complete."""
 
 _CONTROL_PRIORITY = Priority(-1, False)
+EARLY_LOAD_PRIORITY = Priority(math.inf, False)
 _VALIDATION_PRIORITY = Priority(math.inf, True)
 _EMPTY_WEIGHTS = memoryview(b""), hashlib.sha256().digest()
 
@@ -92,6 +93,9 @@ class Worker(Protocol):
         self, job: WindowJob, gradient_parts: deque[memoryview]
     ) -> Generator[None, None, wire.ClientMessage]: ...
     def upload_rows(self, request: wire.RowRequest, link_count: int) -> Computation: ...
+    def load_early(
+        self, request: wire.ForwardRequest, rows: wire.UpcomingRows
+    ) -> Generator[None, None, None]: ...
     def check_validation_dataset(self) -> None: ...
     def run_validation(
         self, request: wire.ValidationRequest
@@ -144,6 +148,8 @@ class ClientProtocol:
         """The replica with which the client has a session."""
         self._worker: Worker | None = None
         self._attempt = 0
+        self._last_window = 0
+        """The window of the last forward request."""
         self._work: dict[int, WindowJob] = {}
         self._weights, self._weights_digest = _EMPTY_WEIGHTS
         """The last ones that the session was sent. The gateway does not repeat them."""
@@ -204,6 +210,8 @@ class ClientProtocol:
                 if isinstance(message, wire.UploadGrant) and (part := self.uploads.take_part(message)):
                     self._send(part)
                 self._environment.send(replica, wire.Pong(self._environment.was_recently_blocked()))
+            elif isinstance(message, wire.Padding):
+                self._environment.send(replica, message)
             elif isinstance(message, wire.Probe):
                 self._answer_probe(replica)
                 if message.unreachable_replica is not None:
@@ -361,6 +369,7 @@ class ClientProtocol:
             self._discard_work(keeps_session=True)
         if self._is_leaving and not spec.sealed_attempt:
             return
+        self._last_window = spec.window
         previous = self._work.get(spec.window)
         is_recorded = bool(previous and previous.is_recorded and request.first_row)
         self._work[spec.window] = job = WindowJob(request, worker.chain.link_count, is_recorded)
@@ -404,6 +413,12 @@ class ClientProtocol:
             lambda: self._work.get(request.window) is job and not self._has_failed,
             job.request.is_paced,
         )
+        if rows := request.upcoming_rows:
+            self._schedule(
+                EARLY_LOAD_PRIORITY,
+                worker.load_early(job.request, rows),
+                lambda: request.attempt == self._attempt and rows.window > self._last_window,
+            )
 
     def _run_masked_backward(
         self, worker: Worker, job: WindowJob, request: wire.BackwardRequest, keys: list[MaskingKey]
@@ -463,7 +478,7 @@ class ClientProtocol:
     def _schedule(
         self,
         priority: Priority,
-        computation: Computation,
+        computation: Computation | Generator[None, None, None],
         is_current: Callable[[], bool],
         is_paced: bool = False,
         omitted_rows: int = 0,
@@ -483,7 +498,8 @@ class ClientProtocol:
                         self._send_reply(part, priority, is_paced, omitted_rows)
                     yield
             except StopIteration as result:
-                self._send_reply(result.value, priority, is_paced, omitted_rows)
+                if result.value:
+                    self._send_reply(result.value, priority, is_paced, omitted_rows)
             except (GpslError, OSError) as error:
                 self._handle_failure(error)
 

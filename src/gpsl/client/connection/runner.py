@@ -21,7 +21,7 @@ import msgspec
 import torch
 
 from gpsl.client.connection.load_reporter import LoadReporter, LoadTimer
-from gpsl.client.connection.protocol import ClientProtocol, Priority, Worker
+from gpsl.client.connection.protocol import EARLY_LOAD_PRIORITY, ClientProtocol, Priority, Worker
 from gpsl.client.connection.replica_addresses import ReplicaAddresses
 from gpsl.client.datasets.sample_list import derive_salt
 from gpsl.client.package_store import PackageStore
@@ -99,12 +99,15 @@ class ComputeResources:
 
     def _run_jobs(self) -> None:
         """Run for one time slice, then let the event loop move frames and deliver more urgent requests."""
-        started_at = time.monotonic()
-        while (elapsed_s := time.monotonic() - started_at) < TIME_SLICE_S and self._jobs:
+        started_at, slice_s = time.monotonic(), TIME_SLICE_S
+        while (elapsed_s := time.monotonic() - started_at) < slice_s and self._jobs:
+            priority, _, job = self._jobs[0]
             try:
-                next(self._jobs[0][2])
+                next(job)
             except StopIteration:
                 heapq.heappop(self._jobs)
+            if priority == EARLY_LOAD_PRIORITY:  # Any request that has arrived is more urgent.
+                slice_s = 0.0
         if elapsed_s > MIN_BLOCKING_SLICE_S:
             self.backlog_until = started_at + 2 * elapsed_s
         if self._jobs:
@@ -406,6 +409,8 @@ class ClientRunner:
             time_zone=self._config.policy.time_zone,
         )
         self.protocol.handle_connected(replica, hello)
+        if self._config.max_mbit_per_s is None:
+            connection.send(wire.PaddingRequest())
         try:
             return await closed
         finally:

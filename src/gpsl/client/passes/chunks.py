@@ -12,6 +12,7 @@ import torch
 
 from gpsl.client.datasets.open_epochs import EpochData, OpenEpochs
 from gpsl.client.datasets.sample_loader import (
+    SampleLoader,
     SampleModifiedError,
     describe_sample_error,
     raise_if_host_error,
@@ -31,11 +32,19 @@ from gpsl.sampling.permutation import (
 logger = logging.getLogger(__name__)
 
 
+class LoadedBatch(NamedTuple):
+    loader: SampleLoader
+    inputs: Any
+    labels: torch.Tensor
+    pixel_digests: dict[int, ImageSize]
+
+
 class Chunk(NamedTuple):
     data: EpochData
     key: ChunkKey
     first_row: int
     indices: Array
+    early_batch: LoadedBatch | None = None
 
     @property
     def dataset_rows(self) -> Array:
@@ -121,6 +130,11 @@ def preload_tail(epochs: OpenEpochs, allocation: Allocation, positions: Array, w
             chunk.data.tail_batches[chunk.batch_key] = load_chunk(epochs, chunk, images)
 
 
+def read_chunk(loader: SampleLoader, chunk: Chunk) -> LoadedBatch:
+    with PixelCollector() as digests:
+        return LoadedBatch(loader, *loader.load_checked_rows(chunk.dataset_rows, *chunk.key), digests)
+
+
 def load_chunk(epochs: OpenEpochs, chunk: Chunk, images: dict[int, ImageSize]) -> tuple[Any, torch.Tensor]:
     """Return the checked inputs and labels of `chunk`, and add its pixel digests to `images`."""
     data = chunk.data
@@ -128,9 +142,13 @@ def load_chunk(epochs: OpenEpochs, chunk: Chunk, images: dict[int, ImageSize]) -
     loader = (data if batch else epochs.select_epoch(data)).loader
     assert data.allocation
     try:
-        with PixelCollector() as digests:
-            inputs, labels = batch or loader.load_checked_rows(chunk.dataset_rows, *chunk.key)
-        images.update(data.tail_images[chunk.batch_key] if batch else digests)
+        if batch:
+            (inputs, labels), digests = batch, data.tail_images[chunk.batch_key]
+        elif chunk.early_batch and chunk.early_batch.loader is loader:
+            _, inputs, labels, digests = chunk.early_batch
+        else:
+            _, inputs, labels, digests = read_chunk(loader, chunk)
+        images.update(digests)
         magnitude = measure_magnitude(inputs)
         label_magnitude = measure_magnitude(loader.check_labels(labels))
     except SampleModifiedError:
@@ -173,9 +191,10 @@ def run_chunk_forward(
 
 @contextlib.contextmanager
 def prefetch_chunks(chunks: Iterable[Chunk]) -> Iterator[None]:
-    chunks = (chunk for chunk in chunks if not chunk.is_preloaded)
+    chunks = (chunk for chunk in chunks if not (chunk.is_preloaded or chunk.early_batch))
     with contextlib.ExitStack() as stack:
         for loader, group in itertools.groupby(chunks, lambda chunk: chunk.data.loader):
-            rows = itertools.chain.from_iterable(chunk.dataset_rows for chunk in list(group))
-            stack.enter_context(loader.prefetch_rows(rows))
+            if loader.can_prefetch:
+                rows = itertools.chain.from_iterable(chunk.dataset_rows for chunk in list(group))
+                stack.enter_context(loader.prefetch_rows(rows))
         yield

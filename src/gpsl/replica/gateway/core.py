@@ -28,6 +28,7 @@ from gpsl.replica.gateway.package_server import BlobRangeReader, PackageServer
 from gpsl.replica.gateway.peer import Channel, Peer
 from gpsl.replica.gateway.revocation_exchange import RevocationExchange
 from gpsl.replica.gateway.traffic import TrafficMeter
+from gpsl.replica.gateway.warm_up import WarmUpQueue
 from gpsl.replica.gateway.window_relay import WindowRelay
 from gpsl.replica.gateway.windows import InvalidReplyError
 from gpsl.replica.messages import gateway_messages as local
@@ -64,6 +65,7 @@ class Gateway:
         self._relay = WindowRelay(emit, arena, self._chain, self._find_responsive_session)
         self._connection_ids = itertools.count()
         self._batch_count = 0
+        self._warm_up = WarmUpQueue()
         self._peers: dict[int, Peer] = {}
         self._sessions: dict[int, Peer] = {}
         self._traffic = TrafficMeter()
@@ -97,6 +99,7 @@ class Gateway:
         self._packages.end_download(peer)
         if peer.flow:
             peer.flow.close()
+            self._warm_up.remove_peer(peer)
         if peer.client is not None and self._sessions.get(peer.client) is peer:
             del self._sessions[peer.client]
             if self._history:
@@ -105,6 +108,7 @@ class Gateway:
             self._emit(local.SessionClosed(peer.client))
 
     def handle_heartbeat_timer(self) -> None:
+        self._warm_up.handle_heartbeat_timer()
         contacts, queued_clients = [], []
         for peer in list(self._peers.values()):
             is_uploading = peer.measure_upload()
@@ -143,6 +147,8 @@ class Gateway:
         )
         if not peer.has_sent_hello:
             self._handle_hello(peer, message)
+        elif isinstance(message, wire.PaddingRequest | wire.Padding):
+            self._warm_up.handle_message(peer, message)
         elif peer.client is None:
             if isinstance(message, operator_messages.OperatorRequest):
                 peer.has_sent_request = True

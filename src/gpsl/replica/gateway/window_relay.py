@@ -173,6 +173,7 @@ class WindowRelay:
                     keys,
                     batch.training_pass,
                     client == batch.key_holder,
+                    batch.upcoming_rows.get(client),
                 )
             )
 

@@ -110,6 +110,7 @@ class BackwardBatch(Message):
     training_pass: int
     span: WindowSpan
     key_holder: int | None = None
+    upcoming_rows: dict[int, wire.UpcomingRows] = msgspec.field(default_factory=dict)
 
 
 class MaskingKeys(Message):

@@ -25,6 +25,7 @@ from gpsl.protocol.fixed_point import GradientFormat
 from gpsl.replica.coordinator.environment import Environment, broadcast_command
 from gpsl.replica.coordinator.membership.sessions import Sessions
 from gpsl.replica.coordinator.step.spans import Spans
+from gpsl.replica.coordinator.step.upcoming_rows import MAX_PREDICTED_STEPS, find_upcoming_rows
 from gpsl.replica.coordinator.step.window import Window, has_same_rows
 from gpsl.replica.coordinator.step.window_requests import WindowRequests
 from gpsl.replica.coordinator.step.window_state import (
@@ -307,9 +308,27 @@ class Pipeline:
                 )
             )
             self._next_to_train += 1
+            self._predict_requests(window)
         deadline = self._environment.get_time() + MAX_OPENING_S
         while self._open_window() and self._environment.get_time() < deadline:
             pass
+
+    def _predict_requests(self, window: Window) -> None:
+        """At 1 x 1, set `window.upcoming_rows` while the trainer runs the window's step."""
+        run, batch_size = self._run, self._run.settings.training.batch_size
+        if len(run.planned_windows) > 1 or window.step_count > 1 or not window.spec.trains_client:
+            return
+        assert run.epoch
+        sequence = run.epoch.schedule.sequence
+        drawn_count = sequence.consumed_count + len(sequence.drawn) - self.cursor.slot_offset
+        step_count = min(
+            self._get_max_step_count(self._opened_steps, min(self.remaining_samples, drawn_count)),
+            MAX_PREDICTED_STEPS,
+            (run.pause_step or sys.maxsize) - self._opened_steps,
+        )
+        if step_count > 0 and (selection := self._select_samples(step_count)):
+            clients = window.rows.assignments
+            window.upcoming_rows = find_upcoming_rows(selection, self._next_to_open, batch_size, clients)
 
     def _restore_trainer(self) -> None:
         run = self._run

@@ -4,7 +4,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from gpsl.ledger.commands import SealWindow
-from gpsl.protocol.client_messages import WindowSpec, needs_pacing
+from gpsl.protocol.client_messages import UpcomingRows, WindowSpec, needs_pacing
 from gpsl.protocol.fixed_point import GradientFormat
 from gpsl.replica.coordinator.step.client_rows import ClientRows
 from gpsl.replica.coordinator.step.window_state import (
@@ -46,6 +46,8 @@ class Window:
         self.rows = ClientRows(selection)
         self._missing_gradients: set[int] = set()
         self.summing_gateways: set[int] = set()
+        self.upcoming_rows: dict[int, UpcomingRows] = {}
+        """The next requests of the participants, as far as they are predicted."""
         self.key_holder = -1
         self.sum_key = b""
         self.seal: SealWindow
@@ -87,6 +89,7 @@ class Window:
         self.apply_event(WindowEvent.GRADIENTS_REQUESTED)
         self._missing_gradients = set(self.rows.assignments)
         self.key_holder = self._select_key_holder(is_pipelined)
+        self.upcoming_rows.pop(self.key_holder, None)  # Loading them would delay the key.
         self.seal = SealWindow(
             self.spec.window, self.spec.attempt, self.step_count, input_checksum, gradient_checksum
         )

@@ -124,6 +124,7 @@ class WindowRequests:
                 self.training_pass,
                 window.span,
                 window.key_holder,
+                {client: window.upcoming_rows[client] for client in window.upcoming_rows.keys() & group},
             )
             self._environment.send_to_gateway(gateway, batch)
 
