@@ -303,8 +303,20 @@ sys.exit("sympy" in sys.modules)
     subprocess.run([sys.executable, "-c", program, tmp_path], check=True)
 
 
-def test_a_deployed_client_syncs_the_links_that_it_receives(tmp_path, monkeypatch):
+@pytest.mark.usefixtures("label_rows")
+def test_a_deployed_client_syncs_its_links_during_the_pass_and_before_the_reply(tmp_path, monkeypatch):
     worker, synced_sizes = start_worker(tmp_path, syncs_records=True), []
-    monkeypatch.setattr("os.fdatasync", lambda descriptor: synced_sizes.append(os.fstat(descriptor).st_size))
+    job, record_synced = create_work(commit_allocation(worker), range(2)), threading.Event()
+
+    def sync_file(descriptor):
+        if not os.readlink(f"/proc/self/fd/{descriptor}").endswith("/chain"):
+            return record_synced.set()
+        assert record_synced.wait(60)
+        synced_sizes.append(os.fstat(descriptor).st_size)
+        raise OSError(errno.EIO, "the chain's sync has failed")
+
+    monkeypatch.setattr("os.fdatasync", sync_file)
     worker.chain.append_links(0, encode_link(bytes(16), 0, 0, bytes(32), bytes(32)))
+    with pytest.raises(OSError, match="the chain's sync has failed"):
+        finish_job(worker.run_forward(job))
     assert synced_sizes == [len(MAGIC) + LINK_BYTES]

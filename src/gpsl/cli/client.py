@@ -142,7 +142,13 @@ def check_client(
     from gpsl.model.loading import convert_task_errors, select_device
     from gpsl.model.task import ClientContext
     from gpsl.processes import run_event_loop
+    from gpsl.transport.congestion import can_avoid_slow_start_after_idle
 
+    if not can_avoid_slow_start_after_idle():
+        print_lines(
+            "note: TCP's slow start delays each step, because BBR is unavailable; ask the administrator for "
+            "`sysctl net.ipv4.tcp_slow_start_after_idle=0`"
+        )
     connections = run_event_loop(check_connections(bundle))
     results = connections.values()
     for replica, result in connections.items():

@@ -1,10 +1,25 @@
 """A client's segments of a run's chain, as files in that run's records directory."""
 
 import os
+from collections.abc import Callable
+from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 
 from gpsl.ledger.chain import ChainFile, ChainPrefix, encode_header
 from gpsl.storage.files import LocalFileSystem, create_directory, replace_file
+
+_sync_thread = ThreadPoolExecutor(1, "chain-sync")
+
+
+class _ConcurrentlySyncedFile(ChainFile):
+    """Starts each sync on another thread, so that it overlaps the forward pass and its record's sync."""
+
+    def __init__(self, path: Path, files: "ChainFiles") -> None:
+        super().__init__(path, is_writable=True, is_synced=True)
+        self._files = files
+
+    def sync_links(self) -> None:
+        self._files.begin_sync(super().sync_links)
 
 
 class ChainFiles:
@@ -12,6 +27,17 @@ class ChainFiles:
 
     def __init__(self, run_directory: Path, run_id: bytes, is_synced: bool) -> None:
         self._directory, self._run_id, self._is_synced = run_directory, run_id, is_synced
+        self._sync: Future[None] | None = None
+
+    def begin_sync(self, sync_file: Callable[[], None]) -> None:
+        self.wait_for_sync()
+        self._sync = _sync_thread.submit(sync_file)
+
+    def wait_for_sync(self) -> None:
+        """Return when all written links are durable. Call it before a reply that depends on their weights."""
+        sync, self._sync = self._sync, None
+        if sync:
+            sync.result()
 
     def open_segment(self, name: str) -> ChainFile | None:
         if not (self._directory / name).exists():
@@ -35,4 +61,5 @@ class ChainFiles:
         (self._directory / name).unlink(missing_ok=True)
 
     def _open_file(self, name: str) -> ChainFile:
-        return ChainFile(self._directory / name, is_writable=True, is_synced=self._is_synced)
+        path = self._directory / name
+        return _ConcurrentlySyncedFile(path, self) if self._is_synced else ChainFile(path, is_writable=True)

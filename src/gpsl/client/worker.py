@@ -85,9 +85,8 @@ class ClientWorker:
         self._previous_run_id = announcement.previous_run_id
         write_previous_run_id(run_directory, self._previous_run_id)  # Opening the chain syncs the directory.
         self.fingerprint = engine.fingerprint
-        self.chain = ClientChain(
-            announcement.run_id, ChainFiles(run_directory, announcement.run_id, syncs_records)
-        )
+        self._chain_files = ChainFiles(run_directory, announcement.run_id, syncs_records)
+        self.chain = ClientChain(announcement.run_id, self._chain_files)
         self._chain_path = str(run_directory / CHAIN_FILE_NAME)
         self._sealed_labels = SealedLabels(run_directory)
         self._engine = engine
@@ -142,6 +141,7 @@ class ClientWorker:
     def _append_upload_records(self, records: list[UploadRecord]) -> None:
         self._restore_records()
         self._upload_records.append_record(*records)
+        self._chain_files.wait_for_sync()
 
     def run_forward(self, job: WindowJob) -> Generator[None, None, _ForwardOutcome]:
         """Decoding may start at once. The rest runs when the generator does."""
@@ -197,6 +197,7 @@ class ClientWorker:
         if len(layouts) > 1:
             raise DataError(f"the samples of its two epochs differ: {' or '.join(sorted(map(str, layouts)))}")
         layout = layouts.pop() if layouts else None
+        self._chain_files.wait_for_sync()
         return wire.ForwardReply(
             job.request_key,
             join_parts(activation_parts),
@@ -245,6 +246,7 @@ class ClientWorker:
         self._validation.check_dataset()
 
     def run_validation(self, request: wire.ValidationRequest) -> Generator[None, None, wire.ValidationReply]:
+        self._chain_files.wait_for_sync()
         return self._validation.run_validation(request)
 
     def _get_checksums(self, request: wire.ForwardRequest, chunks: list[Chunk]) -> wire.PassChecksums:

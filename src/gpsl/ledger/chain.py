@@ -202,7 +202,10 @@ class ChainFile:
             written_bytes = os.pwrite(self._descriptor, links, offset)
             links, offset = links[written_bytes:], offset + written_bytes
         if self._is_synced:
-            os.fdatasync(self._descriptor)
+            self.sync_links()
+
+    def sync_links(self) -> None:
+        os.fdatasync(self._descriptor)
 
     def get_link_count(self) -> int:
         return (

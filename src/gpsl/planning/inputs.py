@@ -12,7 +12,7 @@ from gpsl.settings import RunSettings, convert_toml, load_toml
 from gpsl.simulation.workload import PartialWorkload, Workload
 from gpsl.simulation.workload_files import list_data_directories, load_workload
 
-POPULATION_TABLES = ("population", "network", "stalls", "off_periods")
+POPULATION_TABLES = ("population", "network", "stalls", "off_periods", "simulation")
 WIDE_AREA_PATH = Path(__file__).with_name("wide_area.toml")
 
 
