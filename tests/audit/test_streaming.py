@@ -1,16 +1,19 @@
 """The audit's result does not depend on its segments and buffers, and its memory not on the run's length."""
 
 import errno
+import tracemalloc
 
 import numpy as np
 import pytest
 
 from gpsl.audit import spill
+from gpsl.audit.checks import absence_statistics, span_statistics
 from gpsl.audit.ledger_file import read_ledger
 from gpsl.audit.replay import segments
 from gpsl.audit.report.page import render_report
 from gpsl.audit.run import audit_entries
 from gpsl.errors import GpslError
+from gpsl.sampling.draws import draw_block
 from gpsl.storage import records
 from tests.audit.calibration import build_honest_run
 from tests.audit.recorded_run import RecordedRun, get_verdict
@@ -48,6 +51,26 @@ def test_head_sample_that_a_later_segment_repeats_fails(tmp_path, monkeypatch):
     assert (
         "of epoch 1 is in step 21 and in an earlier one" in get_verdict(run.audit(tmp_path), "P2").details[0]
     )
+
+
+def test_memory_grows_by_less_than_100_bytes_a_step(tmp_path, monkeypatch):
+    minimize_buffers(monkeypatch, 64, 2**13)
+    monkeypatch.setattr(span_statistics, "_CHUNK_ROWS", 2**12)
+    monkeypatch.setattr(absence_statistics, "_CHUNK_SLOTS", 2**12)
+    monkeypatch.setattr("gpsl.ledger.chain.PAGE_LINKS", 64)
+    peak_bytes = []
+    for step_count in (1024, 4096):
+        run = RecordedRun(
+            [150_000] * 2, 64, window_steps=1, max_steps=step_count, draw=lambda *a: draw_block(*a)[:8192]
+        )
+        run.commit_windows().write_files(tmp_path)
+        tracemalloc.start()
+        try:
+            assert audit_and_report(tmp_path)[0].passed
+            peak_bytes.append(tracemalloc.get_traced_memory()[1])
+        finally:
+            tracemalloc.stop()
+    assert peak_bytes[1] - peak_bytes[0] < 100 * (4096 - 1024)
 
 
 def test_full_temporary_directory_is_named(monkeypatch):

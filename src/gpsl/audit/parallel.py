@@ -1,5 +1,6 @@
 """Divides the audit of a large run among forked processes, which share its arrays without a copy."""
 
+import gc
 import multiprocessing
 import os
 from collections import deque
@@ -38,6 +39,7 @@ def map_jobs(function: Callable[[Job], Result], jobs: Iterable[Job], row_count: 
 def _start_worker(function: Callable[[Any], Any], parent_id: int) -> None:
     global _worker_function
     exit_with_parent(parent_id)
+    gc.freeze()  # A collection would copy every page with an inherited object.
     _worker_function = function
 
 

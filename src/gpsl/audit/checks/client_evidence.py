@@ -24,6 +24,8 @@ from gpsl.client.upload_records import UploadRecord
 from gpsl.errors import GpslError
 
 ROWS_PER_JOB = 250_000
+RECORD_COST_ROWS = 10
+"""A record takes at least as long to check as this many rows."""
 
 
 class _ClientEvidence(NamedTuple):
@@ -69,10 +71,12 @@ class EvidenceCheck:
         """Yield in client order."""
         decoder = SampleDecoder(self.history, segment)
         uploads = UploadDecoder(self.history, segment) if segment.commits["is_stored"].any() else None
+        row_count = len(self.history.row_clients)
+        max_record_count = min(row_count, len(self.history.commits) * len(self.history.client_names))
         results = map_jobs(
             lambda clients: [self._read_client(segment, decoder, uploads, client) for client in clients],
             divide_clients(segment.row_counts),
-            len(self.history.row_clients) if self.directories else 0,
+            row_count + RECORD_COST_ROWS * max_record_count if self.directories else 0,
         )
         for client, evidence in enumerate(itertools.chain.from_iterable(results)):
             self.findings.add_findings(evidence.findings)

@@ -1,6 +1,7 @@
 """Turns one client's records into the samples of its committed windows, and checks their form."""
 
 import itertools
+import operator
 from typing import NamedTuple
 
 import numpy as np
@@ -39,7 +40,10 @@ class SampleDecoder:
         records = [record for file in files for record in file.records]
         committed = self._select_committed_records(self._history.client_names[client], records, findings)
         withdrawals = self._history.withdrawals.get(client, [])
-        merged = merge_revisions(committed, withdrawals)
+        if withdrawals or any(record.revision or record.is_substitution for record in committed):
+            merged = merge_revisions(committed, withdrawals)
+        else:
+            merged = sorted(committed, key=operator.attrgetter("window"))
         if windows := self._find_unfinished_windows(files):
             merged = [r for r in merged if r.window not in windows or self._has_committed_rows(client, r)]
         return self._decode_samples(client, merged, self._find_restart_rows(files), findings)

@@ -189,7 +189,9 @@ def _test_absences(clients: _Categories, batch_size: int) -> list[AbsenceStatist
 def _iterate_span_jobs(categories: _Categories, batch_size: int) -> Iterator[_Job]:
     bounds, category_count = categories.stratum_bounds, len(categories.names)
     cumulative = count_between_bounds(
-        categories.build_counter(np.arange(category_count)), bounds, category_count
+        categories.build_counter(np.arange(category_count)),
+        bounds if categories.pools is None else bounds[:-1],
+        category_count,
     )
     if categories.pools is None:
         pools, pool_sizes = np.diff(cumulative, axis=0), np.diff(bounds)
@@ -199,7 +201,7 @@ def _iterate_span_jobs(categories: _Categories, batch_size: int) -> Iterator[_Jo
 
     def test_spans(span_steps: int, selected: Array) -> list[CountStatistics]:
         span_rows = span_steps * batch_size
-        pool_ends = pools[:, selected] + cumulative[:-1, selected]
+        pool_ends = pools[:, selected] + cumulative[: len(pools), selected]
         sums = compute_span_sums(
             categories.build_counter(selected),
             bounds,
