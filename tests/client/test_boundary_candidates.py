@@ -6,6 +6,7 @@ import pytest
 
 from gpsl.client.datasets.boundary_samples import map_tail_rows
 from gpsl.ledger.commands import Allocation
+from gpsl.ledger.epoch import resolve_head_ranks
 from gpsl.protocol import client_messages as wire
 from gpsl.sampling.permutation import build_sample_order
 from tests.client.test_sample_identity import NumberedSamples, get_numbers, open_epoch, request_rows
@@ -62,5 +63,5 @@ def test_tail_rows_stay_distinct_if_only_some_are_found():
 def test_computed_head_ranks_name_the_head(head_indices):
     allocation = Allocation(3, 50, b"", 3, tuple(range(10, 30)), head_indices=head_indices)
     order = build_sample_order(50, 1, 3, 4, 3, allocation.excluded, head_indices)
-    ranks = list(allocation.find_head_ranks(seed=1, client=4))
+    ranks = list(resolve_head_ranks(allocation, seed=1, client=4))
     assert build_sample_order(50, 1, 3, 4)[ranks].tolist() == order[:3].tolist()

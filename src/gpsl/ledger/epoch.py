@@ -8,6 +8,7 @@ import numpy as np
 from gpsl.ledger.commands import Allocation, Departure
 from gpsl.ledger.epoch_loss import EpochLoss
 from gpsl.sampling.draws import Array
+from gpsl.sampling.permutation import compute_head_ranks
 from gpsl.sampling.schedule import EpochCounts, EpochSchedule
 
 
@@ -80,3 +81,18 @@ class Epoch(msgspec.Struct):
     def measure_loss(self) -> EpochLoss:
         dropped = self.count_samples().dropped
         return EpochLoss.from_counts(self.index, self.holdings, dropped, len(self.unknown_clients))
+
+
+def resolve_head_ranks(allocation: Allocation, seed: int, client: int) -> tuple[int, ...]:
+    """Return `allocation.head_ranks`. If they are unknown, the first call sorts the client's sample list."""
+    if len(allocation.head_ranks) == allocation.head_count:
+        return allocation.head_ranks
+    return compute_head_ranks(
+        allocation.sample_count,
+        seed,
+        allocation.epoch,
+        client,
+        allocation.head_count,
+        allocation.excluded,
+        allocation.head_indices,
+    )

@@ -6,7 +6,6 @@ import msgspec
 
 from gpsl.ledger.commands.base import BaseCommand
 from gpsl.ledger.layout import Layout
-from gpsl.sampling.permutation import compute_head_ranks
 
 
 class Allocation(msgspec.Struct, frozen=True, array_like=True):
@@ -33,14 +32,6 @@ class Allocation(msgspec.Struct, frozen=True, array_like=True):
     """The largest input behind `content_probes`. None in the allocations of 0.4.0 and earlier."""
     head_ranks: tuple[int, ...] = ()
     """The rank of each head position; see `gpsl.sampling.ranks`. Empty if the leader did not know them."""
-
-    def find_head_ranks(self, seed: int, client: int) -> tuple[int, ...]:
-        """Return `head_ranks`. If they are unknown, the first call takes time in the size of the list."""
-        if len(self.head_ranks) == self.head_count:
-            return self.head_ranks
-        return compute_head_ranks(
-            self.sample_count, seed, self.epoch, client, self.head_count, self.excluded, self.head_indices
-        )
 
     def remove_limits(self) -> "Allocation":
         return msgspec.structs.replace(self, max_input_magnitude=None, max_label_magnitude=None)

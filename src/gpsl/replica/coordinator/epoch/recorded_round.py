@@ -10,6 +10,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from gpsl.ledger.commands import Allocation, OpenEpoch, RecordedInventory
+from gpsl.ledger.epoch import resolve_head_ranks
 from gpsl.ledger.run_state import RunState
 from gpsl.protocol.client_messages import Inventory
 from gpsl.replica.coordinator.epoch.inventory import InventoryRound
@@ -83,7 +84,7 @@ class RecordedRound(InventoryRound):
         if allocation is None or client not in self._tail_positions:
             return []
         ranks = convert_positions_to_ranks(
-            np.array(self._tail_positions[client]), allocation.find_head_ranks(self._seed, client)
+            np.array(self._tail_positions[client]), resolve_head_ranks(allocation, self._seed, client)
         )
         return [allocation.sample_count - 1 - rank for rank in ranks.tolist()]
 
