@@ -62,3 +62,14 @@ def iterate_record_blocks(path: Path, start: int, stop: int) -> Iterator[tuple[i
                 return
             start = file.seek(start + sum(map(len, payloads)) + RECORD_HEADER.size * len(payloads))
             yield start, payloads
+
+
+def read_payloads_after(path: Path, start: int) -> list[memoryview]:
+    """Return the payloads from the first intact record at or after `start`, which may be inside one."""
+    with path.open("rb") as file:
+        file.seek(start)
+        content = memoryview(file.read())
+    for offset in range(len(content)):
+        if payloads := list(iterate_records(content[offset:])):
+            return payloads
+    return []

@@ -51,6 +51,8 @@ class ChainCheck:
         self._link_count = len(history.chain)
         self._later_links: dict[int, bytes] = {}
         """By index, those that clients saw after the ledger was copied."""
+        self._later_prefix_hashes: dict[int, bytes] = {}
+        """Likewise, the chain hashes of the links that end a client's `ChainPrefix`."""
         self._earlier_link_counts: dict[Path, int] = {}
         """By directory, because a client's head may have joined its history since."""
         for path, link_count in sorted(self._earlier_chain_sizes.items(), key=lambda item: item[1]):
@@ -165,19 +167,22 @@ class ChainCheck:
             else self._later_links.get(index, b"")
         )
 
+    def _get_link_suffix(self, index: int) -> bytes:
+        """Return what is known of the link: all of it, its chain hash or nothing."""
+        return self._get_link(index) or self._later_prefix_hashes.get(index, b"")
+
     def _find_difference(self, chain: ChainFile, link_count: int) -> int | None:
         """Return the index of the first differing link. A prefix's hash covers all links that it replaces."""
         first_index = chain.prefix.link_count
-        if (link := self._get_link(first_index - 1)) and link[-HASH_BYTES:] != chain.prefix.chain_hash:
+        if (link := self._get_link_suffix(first_index - 1)) and link[-HASH_BYTES:] != chain.prefix.chain_hash:
             return first_index - 1
         for links in iterate_pages(chain, first_index, link_count):
             if links != self._history.chain.read_links(first_index, len(links) // LINK_BYTES):
                 for index, offset in enumerate(range(0, len(links), LINK_BYTES), first_index):
-                    seen, expected = links[offset : offset + LINK_BYTES], self._get_link(index)
+                    expected = self._get_link_suffix(index)
+                    seen = links[offset + LINK_BYTES - len(expected) : offset + LINK_BYTES]
                     # A simulated client's file is not fsynced, so a power loss can leave zero-filled ranges.
-                    if expected not in (b"", seen) and any(
-                        a and a != b for a, b in zip(seen, expected, strict=True)
-                    ):
+                    if seen != expected and any(a and a != b for a, b in zip(seen, expected, strict=True)):
                         return index
             first_index += len(links) // LINK_BYTES
         return None
@@ -199,6 +204,7 @@ class ChainCheck:
             self._findings.add_violation(
                 "P3", f"client {name!r} saw {lost_count:,} commits that the cluster's ledger lacks"
             )
+        self._later_prefix_hashes[first_index - 1] = previous_hash
         for index in range(first_index, stop):
             offset = (index - first_index) * LINK_BYTES
             self._later_links[index] = links[offset : offset + LINK_BYTES]
