@@ -9,12 +9,13 @@ import pytest
 from gpsl.ledger.chain import read_link
 from gpsl.ledger.state import ClientEntry
 from gpsl.protocol import client_messages as wire
+from gpsl.protocol import error_codes
 from gpsl.protocol.fixed_point import GradientFormat
 from gpsl.replica.gateway.core import MAX_OBSOLETE_BACKLOG_BYTES, Gateway
 from gpsl.replica.messages import gateway_messages as local
 from gpsl.replica.messages.window_buffer import WindowShape, WindowSpan
 from gpsl.settings import RunSettings
-from gpsl.transport.framing import encode_frames
+from gpsl.transport.framing import UnknownMessage, encode_frames
 from gpsl.transport.key_agreement import MaskingKey
 from gpsl.transport.tls import Identity
 from tests.ledger.chains import RUN_ID, build_chain
@@ -207,3 +208,10 @@ def test_gradient_in_transit_counts_after_a_repetition_but_not_a_revision(
         peer, wire.BackwardReply(request_key, memoryview(bytes(gradient_format.encoded_bytes)))
     )
     assert events == ([local.BackwardResult(0, 1, 2)] if is_counted else [])
+
+
+def test_unknown_request_of_a_newer_operator_is_refused_with_a_code(gateway):
+    peer = gateway.add_peer(Identity("operator", "operator", 1), b"", EXPIRES_AT, RecordingChannel())
+    for message in (wire.HELLO, UnknownMessage("AddedRequest")):
+        gateway.handle_peer_message(peer, message)
+    assert [refusal.code for refusal in peer.channel.messages] == [error_codes.PEER_TOO_NEW]

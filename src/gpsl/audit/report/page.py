@@ -17,6 +17,7 @@ from gpsl.audit.report.training import (
     find_failovers,
 )
 from gpsl.audit.result import AuditResult, Drop, Status
+from gpsl.deployment.packages.signing import compute_package_id
 
 _CONTENT_POLICY = "default-src 'none'; style-src 'unsafe-inline'"
 
@@ -60,6 +61,8 @@ def _create_header(result: AuditResult, history: History) -> Element:
         committed_at = datetime.fromtimestamp(history.commits[-1:]["time"][0], UTC)
         facts.append(f"last commit {committed_at:%Y-%m-%d %H:%M} UTC")
     facts.append(f"task {history.settings.training.task}")
+    if package_id := compute_package_id(history.settings):
+        facts.append(f"package {package_id}")
     facts.append("exact training" if history.is_exact else "approximate training")
     if predecessor := history.predecessor:
         facts.append(f"before it, {predecessor.run}")
