@@ -24,6 +24,18 @@ A trial of 0.4.0 as a buyer concluded "not for 900 clinics": every experiment me
 | A clinic's closed hours | Reset its timers | A timeout longer than a daily period would never expire. |
 | | Suspend its timers | Chosen |
 
+## The order of the parts
+
+The real pacer and package server, on the link model of `tests/replica/gateway/test_pacing.py`: 100 MB to 900 clients with 10, 30 and 100 Mbit/s, through 4 gateways.
+Each cell has the time over the links' bound, and the longest queueing delay on the leader's link. The election timeout is 400 ms.
+
+| Order | Leader with 1 Gbit/s | With 10 Gbit/s |
+| --- | --- | --- |
+| One priority for all, the first attempt | 1.03, 464 ms | 1.39, 164 ms |
+| Only the pacer's lowest target delay | 1.06, 261 ms | 1.51, 136 ms |
+| Only the lowest offset first | 1.00, 416 ms | 1.03, 237 ms |
+| Both, chosen | 1.02, 200 ms | 1.04, 134 ms |
+
 ## Wrong guesses
 
 - A follower was assumed to have a committed entry's blobs. The deterministic simulation found one, within 25 seeds, that had applied `StartRun` without the package.

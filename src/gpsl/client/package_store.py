@@ -115,7 +115,7 @@ class PackageStore:
 
     def _check_package(self, settings: RunSettings) -> None:
         verify_signature(settings, self._authority)
-        self._policy.check_declared_row(settings)
+        self._policy.check_settings(settings)
 
     def _check_approval(self, settings: RunSettings) -> None:
         package_id = compute_package_id(settings)

@@ -25,12 +25,18 @@ class ClientPolicy(Table, frozen=True):
     """The limit on the upload, and on the download."""
     training_hours: Annotated[str, Meta(max_length=1000)] = ""
     time_zone: Annotated[str, Meta(max_length=100)] = ""
+    allows_row_storage: bool = True
+    """Whether the client serves a run whose replicas store activations and labels on disk."""
 
     def parse_hours(self) -> TrainingHours:
         return TrainingHours(self.training_hours, self.time_zone, table="")
 
-    def check_declared_row(self, settings: RunSettings) -> None:
-        """Refuse a package that declares too many values, before its download."""
+    def check_settings(self, settings: RunSettings) -> None:
+        """Refuse a run by its settings alone, before any download or load."""
+        if settings.training.max_prefetch_bytes and not self.allows_row_storage:
+            raise PolicyError(
+                "its policy has allows_row_storage = false, but the run sets max_prefetch_bytes"
+            )
         if row := settings.package and settings.package.row:
             self._check_value_count(row.value_count, row.description)
 

@@ -115,6 +115,7 @@ class ClientEngine:
         policy: ClientPolicy | None = None,
     ) -> None:
         self._policy = policy or ClientPolicy()
+        self._policy.check_settings(settings)
         self.settings = settings
         self.training = settings.training
         self.departure_timeout_s = settings.cluster.departure_timeout_s

@@ -2,11 +2,13 @@
 
 Rules:
 - Only the package of the run that this replica leads is served, so a client can read no other blob.
-- A part is read when it can be sent. Parts are paced, after all transfers of windows.
+- A part is read when it can be sent. Parts are paced, after all transfers of windows, and with the
+  lowest target delay. The download with the lowest offset goes first, which keeps the slowest links busy.
 - A download that advances, or that waits for the gateway's budget, does not count towards a timeout.
 """
 
 import dataclasses
+import itertools
 import sys
 from collections.abc import Callable, Iterator
 
@@ -21,7 +23,7 @@ from gpsl.storage.blobs import BlobError
 BlobRangeReader = Callable[[bytes, int, int], bytes]
 """Takes a blob's digest, an offset and a byte count. Raises `BlobError`."""
 
-_PRIORITY = Priority(sys.maxsize, 0, 0)
+PARTS_PER_GROUP = 4
 
 
 @dataclasses.dataclass
@@ -50,7 +52,12 @@ class PackageServer:
             self._downloads[peer] = download = _Download(request.offset)
             parts = self._iterate_parts(peer, package, download)
             if flow := peer.get_download_flow(is_paced=True):
-                flow.queue_download(_PRIORITY, parts)
+                flow.cancel_transfers()  # Without a session, it has only those of an earlier request.
+                for offset in range(
+                    request.offset, package.byte_count, PARTS_PER_GROUP * wire.MAX_PART_BYTES
+                ):
+                    priority = Priority(order=sys.maxsize, size=offset, window=sys.maxsize)
+                    flow.queue_download(priority, itertools.islice(parts, PARTS_PER_GROUP))
             else:
                 peer.send_lazily(parts, wire.MAX_PART_BYTES)
 
