@@ -51,7 +51,7 @@ class RecordsHeader(msgspec.Struct, frozen=True):
     batch_size: int
 
 
-class SampleRecord(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
+class SampleRecord(msgspec.Struct, array_like=True, gc=False):
     attempt: int
     window: int
     completed_steps: int
