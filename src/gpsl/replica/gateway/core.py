@@ -10,6 +10,7 @@ import itertools
 import logging
 from collections.abc import Callable
 from datetime import datetime
+from typing import get_args
 
 import msgspec
 
@@ -41,6 +42,7 @@ from gpsl.transport.tls import Identity
 logger = logging.getLogger(__name__)
 
 MAX_OBSOLETE_BACKLOG_BYTES = 2**20
+_OPERATOR_TAGS = {request.__struct_config__.tag for request in get_args(operator_messages.OperatorRequest)}
 
 
 class Gateway:
@@ -147,6 +149,8 @@ class Gateway:
         )
         if not peer.has_sent_hello:
             self._handle_hello(peer, message)
+        elif isinstance(message, UnknownMessage) and message.name in _OPERATOR_TAGS:
+            self._refuse_peer(peer, f"{message.name} needs an operator's certificate")
         elif isinstance(message, wire.PaddingRequest | wire.Padding):
             self._warm_up.handle_message(peer, message)
         elif peer.client is None:
