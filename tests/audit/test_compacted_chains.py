@@ -82,3 +82,13 @@ def test_lookup_tells_the_attempts_of_discarded_links_apart(tmp_path, monkeypatc
     ClientChain(run.run_id, ChainFiles(directory, run.run_id, is_synced=False))
     assert len(ChainFile(directory / HISTORY_NAME).prefix.attempt_starts) == 3
     assert any(expected) and find_all_uses() == expected
+
+
+@pytest.mark.parametrize(
+    ("part", "status"),
+    [(slice(16), "passed"), (slice(15), "failed"), (slice(0), "failed"), (slice(1, 17), "failed")],
+)
+def test_record_needs_the_first_16_bytes_of_the_weights_digest(tmp_path, part, status):
+    run = start_run()
+    run.records[0][3].weights_digest = run.records[0][3].weights_digest[part]
+    assert get_verdict(run.audit(tmp_path), "P3").status == status

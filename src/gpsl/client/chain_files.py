@@ -58,6 +58,7 @@ class ChainFiles:
         return self._open_file(name)
 
     def delete_segment(self, name: str) -> None:
+        self.wait_for_sync()  # The head's links must be durable in the history first.
         (self._directory / name).unlink(missing_ok=True)
 
     def _open_file(self, name: str) -> ChainFile:

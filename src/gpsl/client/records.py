@@ -34,7 +34,8 @@ from gpsl.storage.records import encode_record, iterate_records
 
 logger = logging.getLogger(__name__)
 
-RECORDS_FORMAT_VERSION = 2
+RECORDS_FORMAT_VERSION = 3
+RECORDED_DIGEST_BYTES = 16
 MAX_RECORDED_LABEL_BYTES = 1024
 MAX_HEADER_BYTES = 4096
 CHAIN_FILE_NAME = HISTORY_NAME
@@ -57,7 +58,7 @@ class SampleRecord(msgspec.Struct, array_like=True, gc=False):
     completed_steps: int
     weights_version: int
     weights_digest: bytes
-    """The SHA-256 of the weights as the client received them."""
+    """The first `RECORDED_DIGEST_BYTES` of the received weights' SHA-256. Formats 1 and 2 have all of it."""
     link_count: int
     """The length of the client's chain when the weights arrived."""
     segments: list[tuple[int, bytes, int]]

@@ -41,6 +41,7 @@ from gpsl.client.prefetch.row_uploader import RowUploader
 from gpsl.client.records import (
     CHAIN_FILE_NAME,
     MAX_RECORDED_LABEL_BYTES,
+    RECORDED_DIGEST_BYTES,
     UPLOAD_FILE_PREFIX,
     RecordWriter,
     SampleRecord,
@@ -307,7 +308,7 @@ class ClientWorker:
             spec.window,
             spec.completed_steps,
             spec.weights_version,
-            spec.weights_digest,
+            spec.weights_digest[:RECORDED_DIGEST_BYTES],
             job.link_count,
             segments,
             bytes(request.offsets[start : start + len(indices)]),

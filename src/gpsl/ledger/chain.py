@@ -29,6 +29,7 @@ MAGIC = b"gpsl-chain-1\n"
 COMPACTED_MAGIC = b"gpsl-chain-2\n"
 _BODY = struct.Struct("<QQ32s32s")
 _LINK = struct.Struct(_BODY.format + "32s")
+_BODY_AND_HASH = struct.Struct(f"{_BODY.size}s32s")
 _ATTEMPT = struct.Struct("<8xQ96x")
 LINK_BYTES = _LINK.size
 HASH_BYTES = 32
@@ -96,16 +97,11 @@ def read_link(store: ChainStore, index: int) -> Link:
 def count_valid_links(previous_hash: bytes, links: bytes) -> int:
     """Return the number of leading links that extend `previous_hash`."""
     link_count = len(links) // LINK_BYTES
-    for index in range(link_count):
-        start = index * LINK_BYTES
-        previous_hash = hashlib.sha256(previous_hash + links[start : start + _BODY.size]).digest()
-        if previous_hash != links[start + _BODY.size : start + LINK_BYTES]:
+    for index, (body, chain_hash) in enumerate(_BODY_AND_HASH.iter_unpack(links[: link_count * LINK_BYTES])):
+        previous_hash = hashlib.sha256(previous_hash + body).digest()
+        if previous_hash != chain_hash:
             return index
     return link_count
-
-
-def are_links_valid(previous_hash: bytes, links: bytes) -> bool:
-    return count_valid_links(previous_hash, links) * LINK_BYTES == len(links)
 
 
 def count_blocks(link_count: int) -> int:

@@ -9,7 +9,7 @@ from pathlib import Path
 from gpsl.audit.replay import segments
 from gpsl.audit.replay.history import History
 from gpsl.audit.result import Findings
-from gpsl.client.records import CHAIN_FILE_NAME, SampleRecord, get_previous_run_path
+from gpsl.client.records import CHAIN_FILE_NAME, RECORDED_DIGEST_BYTES, SampleRecord, get_previous_run_path
 from gpsl.client.upload_records import UploadRecord
 from gpsl.ledger.chain import (
     HASH_BYTES,
@@ -107,6 +107,7 @@ class ChainCheck:
         planned, commit_count = self._planned_versions, len(self._history.commits)
         for record in records:
             version = record.weights_version
+            digest = self._get_weights_digest(version)
             # A continuation after the ledger's last commit may have planned the window again.
             has_known_plan = not (self._may_continue and record.window >= commit_count < record.link_count)
             if version >= record.link_count or (version >= self._link_count and self._is_final):
@@ -125,7 +126,7 @@ class ChainCheck:
                 and not self._was_discarded(record)
             ):
                 problem = "before the window was planned"
-            elif self._get_weights_digest(version) not in (record.weights_digest, b""):
+            elif digest and record.weights_digest not in (digest[:RECORDED_DIGEST_BYTES], digest):
                 problem = "with other weights than the committed ones"
             else:
                 continue

@@ -48,18 +48,21 @@ class _Segment:
         """Those of the blocks after the prefix."""
         for links in chain.iterate_pages(store, self.link_count, store.get_link_count()):
             self._count_links(links)
-        self._compact_links()
+        if len(self._leaves) >= MAX_SEGMENT_BLOCKS:
+            self._compact_links()
 
     def compute_frontier(self) -> Frontier:
         return self.store.prefix.frontier.append_leaves(self._leaves)
 
     def append_links(self, links: bytes) -> None:
-        if not chain.are_links_valid(self.chain_hash, links):
+        link_count = chain.count_valid_links(self.chain_hash, links)
+        if link_count * LINK_BYTES != len(links):
             raise ChainError(f"the leader's commits do not extend the {self.link_count} that this client saw")
         if links:
             self.store.write_links(self.link_count, links)
             self._count_links(links)
-            self._compact_links()
+            if len(self._leaves) >= MAX_SEGMENT_BLOCKS:
+                self._compact_links()
 
     def rewrite_links(self, prefix: ChainPrefix) -> None:
         """Store `prefix` and the links after it."""
@@ -72,8 +75,6 @@ class _Segment:
         self.chain_hash = links[-chain.HASH_BYTES :]
 
     def _compact_links(self) -> None:
-        if len(self._leaves) < MAX_SEGMENT_BLOCKS:
-            return
         old, stop = self.store.prefix, chain.get_first_retained_index(self.link_count)
         leaves = self._leaves[: chain.count_blocks(stop - old.link_count)]
         attempt_starts = chain.find_attempt_starts(self.store, stop)
@@ -190,7 +191,7 @@ class ClientChain:
         if not (
             leaves
             and proof.links.endswith(leaves[-1])
-            and chain.are_links_valid(previous_hash, proof.links)
+            and chain.count_valid_links(previous_hash, proof.links) * LINK_BYTES == len(proof.links)
             and earlier.append_leaves(leaves).append_range(expected.leaf_count, proof.later_hashes)
             == expected
         ):
