@@ -24,6 +24,7 @@ from benchmarks.long_run.ledger import LedgerExtender, copy_replica, is_log_chec
 from gpsl.client.connection.chain import HEAD_NAME, HISTORY_NAME
 from gpsl.deployment.bundle import load_bundle
 from gpsl.ledger.chain import ChainFile
+from gpsl.ledger.replica_files import ReplicaFiles
 from gpsl.processes import run_event_loop
 from gpsl.protocol import operator_messages as api
 from gpsl.simulation.cluster import LaunchOptions, LocalCluster
@@ -37,6 +38,7 @@ TRAINED_STEPS = 20
 REPLICAS = range(3)
 MEMBERS = LARGE_CLIENT, ABSENT_CLIENT = range(2)
 TIMEOUT_S = 900
+RECOVERY_MESSAGE = "recovered at term"
 MEMORY_OBSERVATION_S = 10
 
 
@@ -122,26 +124,30 @@ class LongRun:
         return elapsed_s
 
     async def fail_over_during_replay(self):
-        """Return the commit gap if the leader dies while its first successor replays the log."""
+        """Time two commits after the leader's death, while its first successor replays the log."""
         leader = (await self.cluster.operator.get_leader_status()).replica_id
         successor = (leader + 1) % len(REPLICAS)
         self.cluster.kill_replica(successor)
         shutil.rmtree(self.directory.get_replica_state(successor))
+        log_path = self.directory.logs / f"replica-{successor}.log"
+        recovery_count = log_path.read_text().count(RECOVERY_MESSAGE)
         self.cluster.start_replica(successor)
-        await wait_until(
-            lambda: self._has_status(successor, lambda s: s.role == "follower" and not s.problem)
-        )
-        statuses = await self.cluster.operator.get_statuses()
+        await wait_until(lambda: log_path.read_text().count(RECOVERY_MESSAGE) > recovery_count)
         started_at = time.monotonic()
         self.cluster.kill_replica(leader)
-        await self._wait_for_step(statuses[leader].run.committed_steps + 2)  # One may have been in flight.
+        link_count = self._count_applied_links(leader)
+        await wait_until(lambda: max(map(self._count_applied_links, REPLICAS)) > link_count + 1)
         return {
             "failover_seconds": round(time.monotonic() - started_at, 2),
-            "unapplied_entries": statuses[leader].applied_index - statuses[successor].applied_index,
+            "steps_left_to_replay": link_count - self._count_applied_links(successor),
         }
 
     def get_run_directory(self, client):
         return self.directory.records / str(client) / self.run_id.hex()
+
+    def _count_applied_links(self, replica):
+        files = ReplicaFiles(self.directory.get_replica_state(replica))
+        return ChainFile(path).get_link_count() if (path := files.get_chain_path(self.run_id)).exists() else 0
 
     def _has_newest_links(self, client):
         for name in (HEAD_NAME, HISTORY_NAME):
