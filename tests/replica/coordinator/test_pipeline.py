@@ -152,7 +152,8 @@ def test_schedule_change_applies_to_the_windows_that_are_not_planned():
         assert commit.step_count == [1, 1, 1, 2][window]
         retained_counts.append(len(leader.run.weights_digests))
     assert retained_counts == [2, 3, 1, 1]
-    assert leader.advance_pipeline() == [4, 5, 6, 7]
+    assert len(leader.run.planned_windows) == 4
+    assert leader.advance_pipeline() == [4, 5, 6]  # The row store holds the rows of later windows.
     windows = leader.pipeline.windows.values()
     assert {(w.step_count, w.spec.weights_version, w.spec.trains_client) for w in windows} == {(3, 4, False)}
 

@@ -16,6 +16,7 @@ from gpsl.replica.coordinator.membership.certificates import CertificateTracker
 from gpsl.replica.gateway.core import Gateway
 from gpsl.replica.gateway.history_queue import Timers
 from gpsl.replica.gateway.pacing import Pacer
+from gpsl.replica.gateway.store.blocks import BlockStorage
 from gpsl.replica.messages import gateway_messages as local
 from gpsl.replica.messages.trainer_messages import EndEvaluation, TrainerHeartbeat
 from gpsl.replica.trainer.process import HEARTBEAT_INTERVAL_S
@@ -23,6 +24,7 @@ from gpsl.storage.files import StorageError
 from gpsl.transport.shared_buffer import build_blob
 from tests.ledger.chains import MemoryChain
 from tests.simulations.cluster.keys import encode_certificate
+from tests.simulations.cluster.row_files import SimulatedFiles
 from tests.simulations.cluster.trainer import HashTrainer
 from tests.simulations.cluster.transport import (
     MemoryArena,
@@ -87,6 +89,8 @@ class GatewayProcess:
         self.commands = Stream(cluster, self.process, cluster.random.choice(max_delays))
         self.events = Stream(cluster, replica.process.coordinator, cluster.random.choice(max_delays))
         pacer = Pacer(replica.get_time, self.process.schedule) if replica.is_paced else None
+        self.disk_jobs = Stream(cluster, self.process, 0.02)
+        storage = BlockStorage(replica.row_memory, self._submit_disk_job)
         self.gateway = Gateway(
             self._emit_event,
             replica.open_chain,
@@ -94,6 +98,7 @@ class GatewayProcess:
             pacer,
             read_blob_range=replica.read_blob_range,
             timers=Timers(replica.get_time, self.process.schedule),
+            storage=storage,
         )
         self._replica = replica
         self._index = index
@@ -111,6 +116,9 @@ class GatewayProcess:
         )
         endpoint.on_message = lambda message: self.gateway.handle_peer_message(peer, collect_weights(message))
         endpoint.on_close = lambda: self.gateway.remove_peer(peer)
+
+    def _submit_disk_job(self, job, on_result):
+        self.disk_jobs.send(lambda: on_result(job(self._replica.row_disk)))
 
     def _emit_event(self, event):
         self.events.send(self._replica.handle_gateway_event, self._index, copy_message(event, _event_decoder))
@@ -136,6 +144,7 @@ class ReplicaApplication:
         self.process = process
         self.read_blob = process.read_blob
         self.arena = MemoryArena()
+        self.row_memory, self.row_disk = SimulatedFiles(), SimulatedFiles()
         self.free_arena_pages = self.arena.free_pages
         self.bundle_replicas = process.node.bundle_replicas
         self.is_paced = simulation.scenario.is_paced

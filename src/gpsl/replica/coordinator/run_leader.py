@@ -24,6 +24,8 @@ from gpsl.replica.coordinator.membership.sample_reports import SampleReports
 from gpsl.replica.coordinator.membership.session_arbiter import SessionArbiter
 from gpsl.replica.coordinator.membership.sessions import Sessions
 from gpsl.replica.coordinator.membership.timeouts import ClientTimers
+from gpsl.replica.coordinator.prefetch.prefetcher import Prefetcher
+from gpsl.replica.coordinator.prefetch.store import RowStore
 from gpsl.replica.coordinator.proposer import Proposer
 from gpsl.replica.coordinator.step.pipeline import Pipeline
 from gpsl.replica.coordinator.step.row_changes import RowChanges
@@ -63,7 +65,12 @@ class LeaderPhase(enum.Enum):
 
 class RunLeader:
     def __init__(
-        self, proposer: Proposer, prepared: trainer.Prepared, environment: Environment, spans: Spans
+        self,
+        proposer: Proposer,
+        prepared: trainer.Prepared,
+        environment: Environment,
+        spans: Spans,
+        store: RowStore,
     ) -> None:
         assert proposer.is_idle and proposer.committed.run and proposer.proposed.run
         self.sessions = Sessions(environment, spans)
@@ -91,6 +98,7 @@ class RunLeader:
         )
         self._deferrals = Deferrals(run, self.changes, self.sessions, self.arbiter)
         self.reports = SampleReports(run, self.membership, self.changes, self.arbiter)
+        self.prefetcher = Prefetcher(self, store, prepared.sizes.client_weight_bytes)
         self.admissions = Admissions(proposer, self.sessions, self.arbiter, self.changes, self.membership)
         self.opener = EpochOpener(
             proposer, prepared, environment, self.sessions, self.arbiter, self.membership, self.fail_run
@@ -200,7 +208,9 @@ class RunLeader:
             self.membership.guarded_loss, self.membership.guarded_clients = None, []
             return
         if self.pipeline:
-            self.reports.handle_tick(self.pipeline, now)
+            for client in self.reports.handle_tick(self.pipeline, now):
+                self.prefetcher.retry_unreadable_rows(client)
+        self.prefetcher.handle_tick()
         operations = (self.pipeline, self.opener.inventory, self._get_blocking_evaluation())
         client_sets = [work.get_awaited_clients() for work in operations if work]
         if self.pipeline and self.reports.awaits_evaluation:  # The windows after it time out no client.
@@ -208,19 +218,23 @@ class RunLeader:
                 w.spec.window for w in windows if not self.run.is_evaluation_due(w.spec.completed_steps)
             ]
             client_sets[0] = self.pipeline.get_awaited_clients(indices) if indices else set()
+        if self.pipeline and self.prefetcher.is_active and self.run.settings.training.max_prefetch_bytes:
+            client_sets[0] &= self.pipeline.get_awaited_clients(list(self.pipeline.windows)[:1])
         if self.pipeline and (indices := self.changes.seals.list_repeated_windows(self.pipeline)):
             # Others may await a change of rows.
             client_sets = [self.pipeline.get_awaited_clients(indices), evaluation_clients]
         deferred_clients = self._get_last_deferred_clients()
         is_waiting = (client_sets or deferred_clients) and not self.changes.is_delaying_requests()
         awaited_clients = deferred_clients.union(*client_sets) if is_waiting else None
-        self.opener.handle_tick(now, self.membership.check_timeouts(now, awaited_clients))
+        owes_rows = self.prefetcher.owes_rows if self.prefetcher.is_active else None
+        self.opener.handle_tick(now, self.membership.check_timeouts(now, awaited_clients, owes_rows))
         if self.pipeline:
             self._deferrals.defer_silent_clients(self.pipeline, self.membership.timers)
 
     def process_changes(self) -> None:
         """Act on everything that has happened since the last call."""
         if self.pipeline:
+            self.prefetcher.check_losses()
             self.pipeline.send_ready_requests()
             self.changes.advance_seals(self.pipeline)
         if self.proposer.is_idle:  # The answers that arrive during one commit share the next entry.
@@ -262,6 +276,7 @@ class RunLeader:
                 self.opener.complete_round()
         if self.pipeline and not self.pipeline.is_boundary:
             propose_blocks(self.proposer, self.pipeline.needs_slots)
+        self.prefetcher.process_changes(not (self.run.is_finished or self.run.is_paused or self.resumes_at))
         self.activity.set_training(phase is not LeaderPhase.IDLE)
         if not self.resumes_at:
             self._advance_evaluation()

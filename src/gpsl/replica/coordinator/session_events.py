@@ -20,8 +20,6 @@ def handle_session_event(leader: RunLeader, gateway: int, event: local.SessionEv
         case local.ForwardResult():
             if leader.pipeline and (window := leader.pipeline.add_rows(event)):
                 _record_reply(leader, window, event.client)
-                if not window.spec.trains_client:
-                    leader.membership.problems.pop(event.client, None)
         case local.BackwardResult():
             if leader.pipeline and (window := leader.pipeline.add_gradient(event, gateway)):
                 _record_reply(leader, window, event.client)
@@ -81,6 +79,7 @@ def _open_session(leader: RunLeader, gateway: int, event: local.SessionOpened) -
     if not (needs_inventory and leader.membership.may_refuse_return(client)):
         leader.membership.offer_return(client)
     leader.admissions.handle_session_opened(client)
+    leader.prefetcher.handle_session_opened(client)
     if leader.pipeline:
         leader.pipeline.requests.repeat_requests(client)
         leader.changes.seals.repeat_requests(client, leader.pipeline)

@@ -24,8 +24,11 @@ from gpsl.replica.gateway.event_buffer import EventBuffer
 from gpsl.replica.gateway.history_queue import Timers
 from gpsl.replica.gateway.pacing import Pacer
 from gpsl.replica.gateway.peer import Peer
+from gpsl.replica.gateway.store.blocks import BlockStorage
+from gpsl.replica.gateway.store.disk_thread import DiskThread
 from gpsl.replica.messages import gateway_messages as local
 from gpsl.storage.blobs import read_blob_range
+from gpsl.storage.sparse_files import DiskFiles, MemoryFiles
 from gpsl.transport.arena import Arena
 from gpsl.transport.compression import CpuBudget, FrameCodec
 from gpsl.transport.connection import Connection, attach_local_socket
@@ -54,6 +57,9 @@ class GatewayConfig(msgspec.Struct):
     bundle_directory: str
     state_directory: str
     arena_descriptor: int
+    prefetch_directory: str
+    row_descriptor: int
+    """Of the memory file for the stored rows that are not on the disk."""
     buffer_descriptor: int = -1
 
 
@@ -80,6 +86,10 @@ async def serve_gateway(config: GatewayConfig, coordinator_socket: socket.socket
         signer,
         read_blob_range=functools.partial(read_blob_range, files.consensus_directory),
         timers=Timers(time.monotonic, loop.call_later),
+        storage=BlockStorage(
+            MemoryFiles(config.row_descriptor),
+            DiskThread(DiskFiles(Path(config.prefetch_directory))).submit_job,
+        ),
     )
     timer = HeartbeatTimer(gateway.heartbeat_interval_s, gateway.handle_heartbeat_timer)
     coordinator: Connection = Connection(
