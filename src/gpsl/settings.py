@@ -173,6 +173,8 @@ class RunSettings(Table, frozen=True):
     """The protocol version that every client of the run must speak. The leader sets it."""
     package: TaskPackage | None = None
     """Set by `gpsl run start --task-dir`."""
+    name: str | None = None
+    """Set by `gpsl run start --name`. Only the run that replaces an abandoned one has the same name."""
 
     def disable_trial(self) -> "RunSettings":
         """Return the settings of the run that replaces this one if it is abandoned, with another order."""

@@ -21,7 +21,7 @@ RecordsOption = Annotated[
     Path | None, typer.Option(help="Holds a copy of each client's records directory, under its name.")
 ]
 RunIdOption = Annotated[
-    str | None, typer.Option(help="The run's id, or a prefix of it. Default: the last run.")
+    str | None, typer.Option(help="The run's name, id or id prefix. Default: the last run.")
 ]
 
 
@@ -104,7 +104,6 @@ def _audit_source(
 
     if records and not records.is_dir():
         raise ConfigurationError(f"--records {records} is not a directory")
-    run_id = run_id and run_id.lower()
     if directory and not bundle:
         return audit_entries(read_ledger(directory / "ledger"), records or directory / "records", run_id)
     if not directory and (bundle_name := bundle or os.environ.get("GPSL_BUNDLE")):

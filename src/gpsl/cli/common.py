@@ -95,11 +95,18 @@ def format_table(rows: Sequence[Sequence[str]]) -> list[str]:
     return ["  ".join(map(set_cell_size, row, widths)).rstrip() for row in cells]
 
 
+def format_run_label(run_id: str, name: str | None) -> str:
+    return f"{run_id} ({name})" if name else run_id
+
+
 def select_run(runs: "list[PastRun]", prefix: str) -> "PastRun":
+    """Return the last run named `prefix`, or else the only one whose id starts with it."""
+    if named_runs := [run for run in runs if run.settings.name == prefix]:
+        return named_runs[-1]
     if not runs:
         raise GpslError("the cluster has no run; `gpsl run start` starts one")
     matches = [run for run in runs if run.run_id.hex().startswith(prefix.lower())] if prefix else runs[-1:]
     if len(matches) != 1:
-        run_ids = ", ".join(run.run_id.hex() for run in runs)
+        run_ids = ", ".join(format_run_label(run.run_id.hex(), run.settings.name) for run in runs)
         raise GpslError(f"--run {prefix} matches {len(matches)} runs; the runs are, oldest first: {run_ids}")
     return matches[0]

@@ -36,7 +36,7 @@ def run_export(
         typer.Option("--best", metavar="METRIC[:min|:max]", help="The checkpoint with the best validation."),
     ] = None,
     run_prefix: Annotated[
-        str, typer.Option("--run", metavar="ID", help="A run id or its prefix. Default: the latest run.")
+        str, typer.Option("--run", metavar="ID", help="A run's name, id or id prefix. Default: the last.")
     ] = "",
     is_prefixed: Annotated[
         bool, typer.Option("--prefixed", help="Use the keys `client.*` and `server.*`; needs no Task.")

@@ -19,6 +19,7 @@ from gpsl.cli.common import (
     print_lines,
 )
 from gpsl.cli.metrics import show_metrics
+from gpsl.cli.run_list import list_runs
 from gpsl.cli.run_package import install_temporarily, measure_row, pack_task, sign_task, write_task_files
 from gpsl.cli.status import (
     describe_loss,
@@ -57,6 +58,9 @@ def start_run(
     cluster_path: Annotated[Path, typer.Argument(metavar="CLUSTER.toml")],
     bundle: OperatorBundleOption,
     overrides: OverridesOption = None,
+    name: Annotated[
+        str | None, typer.Option(help="A unique name, which selects the run like its id.")
+    ] = None,
     initial_weights: Annotated[
         Path | None, typer.Option(metavar="FILE", help="A safetensors file with the weights of both halves.")
     ] = None,
@@ -78,6 +82,8 @@ def start_run(
     timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S,
 ) -> None:
     """Start a run with the [training], [cluster] and [task] tables of CLUSTER.toml."""
+    from msgspec.structs import replace
+
     from gpsl.deployment.bundle import load_bundle
     from gpsl.protocol import operator_messages as api
 
@@ -85,6 +91,7 @@ def start_run(
         raise ConfigurationError("--example-data applies to --task-dir only")
     operator = load_operator(bundle, timeout_s)
     settings = _load_settings(cluster_path, overrides or [], load_bundle(bundle, "operator"), operator)
+    settings = replace(settings, name=name)
     weights = _read_initial_weights(initial_weights) if initial_weights else None
     archive = pack_task(task_dir, settings) if task_dir else None
     with install_temporarily(archive, settings) if archive else contextlib.nullcontext():
@@ -244,6 +251,7 @@ def renew_signature(
     print_lines("The run has the new signature. If it is paused, `gpsl run resume` continues it.")
 
 
+app.command("list")(list_runs)
 app.command("metrics")(show_metrics)
 app.command("files")(write_task_files)
 

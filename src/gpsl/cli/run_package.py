@@ -29,7 +29,7 @@ def write_task_files(
     output_dir: Annotated[Path, typer.Option(metavar="DIR", help="A directory that does not exist yet.")],
     bundle: OperatorBundleOption,
     run_prefix: Annotated[
-        str, typer.Option("--run", metavar="ID", help="A run id or its prefix. Default: the latest run.")
+        str, typer.Option("--run", metavar="ID", help="A run's name, id or id prefix. Default: the last.")
     ] = "",
     timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S,
 ) -> None:

@@ -9,6 +9,7 @@ import typer
 from gpsl.cli.common import (
     JsonOption,
     OperatorBundleOption,
+    format_run_label,
     format_table,
     load_operator,
     print_json,
@@ -145,7 +146,7 @@ def format_progress(run: "RunStatus") -> str:
         parts.append(f"epoch index {run.epoch}")
     if run.mean_loss is not None:
         parts.append(f"loss {run.mean_loss:.4f}")
-    return f"Run {run.run_id}: {', '.join(parts)}"
+    return f"Run {format_run_label(run.run_id, run.name)}: {', '.join(parts)}"
 
 
 def format_delay(leader: "LeaderStatus") -> Iterator[str]:

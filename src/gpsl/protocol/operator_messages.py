@@ -82,6 +82,7 @@ class RunStatus(msgspec.Struct):
     sample_order_seed: int = 0
     validation_skips: dict[str, str] = {}
     """For each client whose last inventory has validation samples to skip, their count and the remedy."""
+    name: str | None = None
 
 
 class GuardedLoss(msgspec.Struct):

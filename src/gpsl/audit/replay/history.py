@@ -7,7 +7,6 @@ r // B + 1. The rows of an epoch are consecutive.
 import dataclasses
 import functools
 import hashlib
-import itertools
 from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
@@ -170,8 +169,11 @@ class History:
 
 
 def extract_run(entries: Iterable[Entry], run_id: str | None, findings: Findings) -> RunLog:
-    """Return the commands of the only run whose hexadecimal id starts with `run_id`, or of the last run."""
-    entries = iter(entries)
+    """Return the commands of the last run named `run_id`, or else of the only one whose id starts with it.
+
+    None selects the ledger's last run.
+    """
+    prefix_matches: list[RunLog] = []
     client_indices: dict[str, int] = {}
     valid_clients: set[int] = set()
     run: RunLog | None = None
@@ -194,21 +196,26 @@ def extract_run(entries: Iterable[Entry], run_id: str | None, findings: Findings
                 valid_clients.discard(command.client)
             case commands.RestoreRevocations():
                 valid_clients.difference_update(command.revoked_clients)
-            case commands.StartRun() if run and run_id and run.start.run_id.hex().startswith(run_id):
-                if run_id != run.start.run_id.hex():
-                    _check_no_other_run(itertools.chain([entry], entries), run_id)
-                return run._replace(client_names=list(client_indices), successor=command)
             case commands.StartRun():
+                if run and run_id:
+                    run = run._replace(client_names=list(client_indices), successor=command)
+                    is_last_of_name = run.start.settings.name == run_id != command.settings.name
+                    if is_last_of_name or run.start.run_id.hex() == run_id.lower():
+                        return run
+                    if run.start.run_id.hex().startswith(run_id.lower()):
+                        prefix_matches.append(run)
                 run = RunLog(command, [], set(valid_clients), SpillList(list[Entry]), None)
         if run:
             run.entries.append_item(entry, len(entry.payload))
-    if run is None or not run.start.run_id.hex().startswith(run_id or ""):
+    if run:
+        run = run._replace(client_names=list(client_indices))
+        if not run_id or run.start.settings.name == run_id:
+            return run
+        if run.start.run_id.hex().startswith(run_id.lower()):
+            prefix_matches.append(run)
+    if not prefix_matches:
         raise GpslError(f"the ledger has no run {run_id}" if run_id else "the ledger has no run")
-    return run._replace(client_names=list(client_indices))
-
-
-def _check_no_other_run(entries: Iterable[Entry], prefix: str) -> None:
-    for entry in entries:
-        command = commands.decode_record(entry.payload).command if entry.payload else None
-        if isinstance(command, commands.StartRun) and command.run_id.hex().startswith(prefix):
-            raise GpslError(f"the ids of several runs start with {prefix}, such as {command.run_id.hex()}")
+    if len(prefix_matches) > 1:
+        example = prefix_matches[1].start.run_id.hex()
+        raise GpslError(f"the ids of several runs start with {run_id}, such as {example}")
+    return prefix_matches[0]

@@ -1,6 +1,7 @@
 """Turns an operator's requests into proposals. Every request may be repeated after a failover."""
 
 import contextlib
+import re
 from collections import Counter
 from collections.abc import Callable
 
@@ -11,6 +12,7 @@ from gpsl.errors import GpslError
 from gpsl.ledger import commands
 from gpsl.ledger.metric_goal import MetricGoal
 from gpsl.ledger.run_state import RunState
+from gpsl.ledger.state import ClusterState
 from gpsl.protocol import operator_messages as api
 from gpsl.protocol.versions import select_client_version
 from gpsl.replica.coordinator.membership.departures import build_departure, is_excluded_by_operator
@@ -151,6 +153,7 @@ def _propose_commands(
                 return
             if run:
                 raise GpslError(f"run {run.run_id.hex()} has not finished; `gpsl run stop` ends it")
+            _check_run_name(request.settings.name, state)
             if metric := request.settings.training.early_stopping_metric:
                 MetricGoal.parse(metric)
             TrainingHours(request.settings.cluster.training_hours, request.settings.cluster.time_zone)
@@ -291,6 +294,19 @@ def _accept_loss(request: api.AcceptLoss, operator: str, proposer: Proposer, run
     if departing_clients:
         sample_counts = inventory.get_sample_counts() if inventory else {}
         run_leader.membership.accept_absences(departing_clients, sample_counts, operator, request.request_id)
+
+
+def _check_run_name(name: str | None, state: ClusterState) -> None:
+    if name is None:
+        return
+    if not re.fullmatch(r"[A-Za-z0-9][A-Za-z0-9._-]{0,63}", name) or re.fullmatch("[0-9a-fA-F]{32}", name):
+        raise GpslError(
+            "a run's name must have 1 to 64 ASCII letters, digits, '.', '_' or '-', start with a letter or "
+            f"digit, and not have the form of a run id; got {name[:100]!r}"
+        )
+    for run in (state.run, *state.past_runs):
+        if run and run.settings.name == name:
+            raise GpslError(f"run {run.run_id.hex()} already has the name {name!r}; see `gpsl run list`")
 
 
 def _choose_sample_order(request: api.StartRun, has_run: bool, weights_digest: bytes | None) -> RunSettings:

@@ -26,6 +26,7 @@ def build_run_status(state: ClusterState, run: RunState, is_off_hours: bool) -> 
     unreadable_counts = counts.unreadable.tolist() if counts else []
     return api.RunStatus(
         run_id=run.run_id.hex(),
+        name=run.settings.name,
         phase=_get_phase(run, is_off_hours),
         error=run.error,
         is_stopped=run.is_stopped,
