@@ -45,7 +45,7 @@ def call_gateway(directory, request, reply):
         HeartbeatTimer(gateway.heartbeat_interval_s, gateway.handle_heartbeat_timer)
         context = build_server_context(Credentials.from_directory(directory / "bundles/replicas" / "0"))
         server = await asyncio.get_running_loop().create_server(
-            lambda: _accept_connection(gateway, handle_event, ReplicaFiles(directory), CpuBudget()),
+            lambda: _accept_connection(gateway, handle_event, ReplicaFiles(directory), CpuBudget(), None),
             LOOPBACK,
             0,
             ssl=context,

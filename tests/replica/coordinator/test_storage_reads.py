@@ -52,7 +52,7 @@ def test_gateway_adds_the_content_of_the_last_state(tmp_path):
     async def send_reply():
         sent = asyncio.Queue()
         peer.channel.send_lazily = lambda parts, _: sent.put_nowait(list(parts))
-        BlobTransfers(Mock(), peer, sent.put_nowait, tmp_path)
+        BlobTransfers(Mock(), peer, sent.put_nowait, tmp_path, None)
         peer.send_reply(api.Blob(memoryview(b""), checkpoint))
         return await sent.get()
 
@@ -66,7 +66,7 @@ def test_failed_blob_read_is_reported_to_the_consensus_process(tmp_path):
 
     async def read_blob():
         events = asyncio.Queue()
-        BlobTransfers(Mock(), peer, events.put_nowait, tmp_path).handle_message(api.ReadBlob(DIGEST))
+        BlobTransfers(Mock(), peer, events.put_nowait, tmp_path, None).handle_message(api.ReadBlob(DIGEST))
         return await events.get()
 
     Coordinator(0, ClusterState(), [], environment).handle_gateway_events(0, [asyncio.run(read_blob())])
