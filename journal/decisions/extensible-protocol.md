@@ -35,6 +35,10 @@ Its replicas train with one old and one new client through a leader kill, and re
 
 The golden frames are generated from the schemas, with a different value in each field and the field names beside them. Bytes alone would pass a swap of two integer fields.
 
+## A regression
+
+Ignoring unknown tags also ignored an operator's request on a client's certificate. It had no effect, but its sender waited for ever. The gateway now refuses the operator's tags.
+
 ## Left over
 
 `gpsl run wait` still recognizes a client with other Task code by the text of its problem, and the operator classifies msgspec's errors by their text.

@@ -36,9 +36,16 @@ Each cell has the time over the links' bound, and the longest queueing delay on 
 | Only the lowest offset first | 1.00, 416 ms | 1.03, 237 ms |
 | Both, chosen | 1.02, 200 ms | 1.04, 134 ms |
 
+`python -m benchmarks.package_delivery` sends the same package over real TLS connections, to 900 clients with 10 to 100 Mbit/s. Its one run, on 32 cores at a load of about 50,
+took 119 s from `run start`, or 1.49 times the links' bound, without an election. That is only indicative, and loopback connections bypass the pacer.
+
 ## Wrong guesses
 
 - A follower was assumed to have a committed entry's blobs. The deterministic simulation found one, within 25 seeds, that had applied `StartRun` without the package.
   It now repeats `Prepare`, and requests a repair only if the blob is damaged.
 - `gpsl reissue` was overlooked at first. A new CA invalidates the signature of a run in progress. Trusting the old one would defeat a reissue after a leak, so `gpsl run sign-task` signs again.
 - The first `sign-task` accepted another `[task]` table: the leader compared ids that it had both computed from the run's own table. The command now compares them.
+
+## Left over
+
+`allows_row_storage = false` refuses a prefetching run. Serving it from the leader's memory needs a row store that separates clients.
