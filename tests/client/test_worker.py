@@ -320,3 +320,28 @@ def test_a_deployed_client_syncs_its_links_during_the_pass_and_before_the_reply(
     with pytest.raises(OSError, match="the chain's sync has failed"):
         finish_job(worker.run_forward(job))
     assert synced_sizes == [len(MAGIC) + LINK_BYTES]
+
+
+@pytest.mark.usefixtures("label_rows")
+@pytest.mark.parametrize("kind", ["forward", "rows", "validation"])
+def test_no_reply_is_sent_until_a_failed_sync_of_links_has_been_repeated(tmp_path, monkeypatch, kind):
+    worker, failures = start_worker(tmp_path, syncs_records=True), [OSError(errno.EIO, "sync failed")] * 2
+    allocation = commit_allocation(worker)
+    row_request = wire.RowRequest(1, 0, bytes(32), WEIGHTS, allocation, 0, 2, 2, 0)
+    compute_reply = {
+        "forward": lambda: finish_job(worker.run_forward(create_work(allocation, range(2)))),
+        "rows": lambda: finish_job(worker.upload_rows(row_request, 1)),
+        "validation": lambda: run_validation(worker),
+    }[kind]
+
+    def sync_file(descriptor):
+        if failures and os.readlink(f"/proc/self/fd/{descriptor}").endswith("/chain"):
+            raise failures.pop()
+
+    monkeypatch.setattr("os.fdatasync", sync_file)
+    worker.chain.append_links(0, link := encode_link(bytes(16), 0, 0, bytes(32), bytes(32)))
+    os.truncate(path := tmp_path / "records" / bytes(16).hex() / "chain", len(MAGIC))
+    for _ in range(2):
+        with pytest.raises(OSError, match="sync failed"):
+            compute_reply()
+    assert compute_reply() and path.read_bytes() == MAGIC + link

@@ -1,5 +1,6 @@
 """A client's segments of a run's chain, as files in that run's records directory."""
 
+import functools
 import os
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -18,8 +19,14 @@ class _ConcurrentlySyncedFile(ChainFile):
         super().__init__(path, is_writable=True, is_synced=True)
         self._files = files
 
-    def sync_links(self) -> None:
-        self._files.begin_sync(super().sync_links)
+    def sync_links(self, first_index: int, links: bytes) -> None:
+        sync_file = functools.partial(super().sync_links, first_index, links)
+
+        def repeat_write() -> None:
+            self._store_links(first_index, links)  # Linux marks the pages of a failed sync as clean.
+            sync_file()
+
+        self._files.begin_sync(sync_file, repeat_write)
 
 
 class ChainFiles:
@@ -28,16 +35,21 @@ class ChainFiles:
     def __init__(self, run_directory: Path, run_id: bytes, is_synced: bool) -> None:
         self._directory, self._run_id, self._is_synced = run_directory, run_id, is_synced
         self._sync: Future[None] | None = None
+        self._repeat_write: Callable[[], None] | None = None
+        """Writes and syncs the last links again. None once they are durable."""
 
-    def begin_sync(self, sync_file: Callable[[], None]) -> None:
+    def begin_sync(self, sync_file: Callable[[], None], repeat_write: Callable[[], None]) -> None:
         self.wait_for_sync()
-        self._sync = _sync_thread.submit(sync_file)
+        self._sync, self._repeat_write = _sync_thread.submit(sync_file), repeat_write
 
     def wait_for_sync(self) -> None:
         """Return when all written links are durable. Call it before a reply that depends on their weights."""
         sync, self._sync = self._sync, None
         if sync:
             sync.result()
+        elif self._repeat_write:
+            self._repeat_write()
+        self._repeat_write = None
 
     def open_segment(self, name: str) -> ChainFile | None:
         if not (self._directory / name).exists():

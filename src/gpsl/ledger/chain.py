@@ -193,15 +193,19 @@ class ChainFile:
         return links[: len(links) - len(links) % LINK_BYTES]
 
     def write_links(self, first_index: int, links: bytes) -> None:
+        self._store_links(first_index, links)
+        if self._is_synced:
+            self.sync_links(first_index, links)
+
+    def sync_links(self, first_index: int, links: bytes) -> None:
+        """Make `links` durable, which have just been written at `first_index`."""
+        os.fdatasync(self._descriptor)
+
+    def _store_links(self, first_index: int, links: bytes) -> None:
         offset = self._get_offset(first_index)
         while links:
             written_bytes = os.pwrite(self._descriptor, links, offset)
             links, offset = links[written_bytes:], offset + written_bytes
-        if self._is_synced:
-            self.sync_links()
-
-    def sync_links(self) -> None:
-        os.fdatasync(self._descriptor)
 
     def get_link_count(self) -> int:
         return (
