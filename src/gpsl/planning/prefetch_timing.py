@@ -13,12 +13,12 @@ from gpsl.planning.blocked_periods import BlockedPeriods, disable_stalls
 from gpsl.planning.client_timing import Floats
 from gpsl.planning.outages import Removal, count_dropped_samples
 from gpsl.planning.timing import Costs, SharedMachine, Timing, estimate_timing
+from gpsl.replica.coordinator.prefetch.store import MAX_OPEN_WINDOWS
 from gpsl.schedule.windows import WindowPlan
 from gpsl.simulation.population import build_population
 from gpsl.simulation.stalls import LinkProfile, build_link_profiles
 from gpsl.simulation.workload import Workload
 
-OPEN_WINDOW_COUNT = 3
 MIN_SLICE_COUNT = 256
 SLICES_PER_LEAD = 16
 MAX_SIMULATED_SLICES = 8192
@@ -70,8 +70,8 @@ class _Prefetch:
         self._shares = self._population.sample_counts / workload.population.pool_size
         self._row_count = row_count = sum(window.step_count for window in windows) * training.batch_size
         window_rows = max(window.step_count for window in windows) * training.batch_size
-        open_count = min(OPEN_WINDOW_COUNT, 1 + max(window.delay_windows for window in windows))
-        open_bytes = OPEN_WINDOW_COUNT * (window_rows * costs.stored_row_bytes + costs.state_bytes)
+        open_count = min(MAX_OPEN_WINDOWS, 1 + max(window.delay_windows for window in windows))
+        open_bytes = MAX_OPEN_WINDOWS * (window_rows * costs.stored_row_bytes + costs.state_bytes)
         memory_bytes = max(0, training.max_in_flight_bytes - open_bytes - costs.state_bytes)
         capacity_rows = (training.max_prefetch_bytes + memory_bytes) / max(1, costs.stored_row_bytes)
         self._lead_rows = min(row_count, max(capacity_rows, open_count * window_rows))
@@ -113,7 +113,7 @@ class _Prefetch:
     def run_slices(self, start_s: float) -> Timing:
         workload, periods = self._workload, BlockedPeriods(self._workload)
         lead_count = self._row_count / self._lead_rows
-        slices_per_lead = min(SLICES_PER_LEAD, max(OPEN_WINDOW_COUNT, MAX_SIMULATED_SLICES // lead_count))
+        slices_per_lead = min(SLICES_PER_LEAD, max(MAX_OPEN_WINDOWS, MAX_SIMULATED_SLICES // lead_count))
         slice_count = max(MIN_SLICE_COUNT, math.ceil(slices_per_lead * lead_count))
         lead_slices = round(slice_count / lead_count)
         clock, timeout_s = self._build_clock(), workload.cluster.departure_timeout_s
