@@ -14,7 +14,6 @@ from gpsl.ledger.epoch_loss import EpochLoss
 from gpsl.sampling.draws import SLOT_DTYPE
 from gpsl.sampling.permutation import INDEX_DTYPE
 from gpsl.sampling.schedule import EpochCounts, Selection, rank_occurrences
-from gpsl.sampling.substitution import MAX_ROUNDS
 from gpsl.schedule.windows import PlannedWindow
 from gpsl.settings import RateChange, RunSettings, WindowSchedule
 
@@ -279,10 +278,23 @@ class RunState(msgspec.Struct):
         assert 0 <= self.window_count - version < len(self.weights_digests), f"version {version} is not held"
         return self.weights_digests[version - self.window_count - 1]
 
-    def select_boundary_samples(self, max_rounds: int | None = MAX_ROUNDS) -> Selection:
+    def select_next_samples(
+        self, row_count: int, commit: commands.CommitWindow | None = None
+    ) -> Selection | None:
+        """Return the epoch's next rows, by the rules of `commit` or else of the first planned window."""
+        assert self.epoch
+        if commit:
+            return self.epoch.schedule.select_samples(
+                row_count, None, commit.max_substitute_rounds, commit.skips_void_slots
+            )
+        return self.epoch.schedule.select_samples(
+            row_count, skips_void_slots=not self.planned_windows[0].trains_client
+        )
+
+    def select_boundary_samples(self, commit: commands.CommitWindow | None = None) -> Selection:
         """Return the current epoch's tail followed by the pending epoch's head."""
         assert self.epoch and self.opening
-        tail = self.epoch.schedule.select_samples(self.get_remaining_samples(), max_rounds=max_rounds)
+        tail = self.select_next_samples(self.get_remaining_samples(), commit)
         assert tail, "an epoch opens only after the previous tail is drawn"
         head = np.frombuffer(self.opening.head_slots, SLOT_DTYPE)
         positions = np.concatenate([tail.positions, rank_occurrences(head).astype(INDEX_DTYPE)])

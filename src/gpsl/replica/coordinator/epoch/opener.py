@@ -94,7 +94,7 @@ class EpochOpener:
                     "or for `gpsl run stop`"
                 )
                 return
-            if (tail := run.epoch.schedule.select_samples(tail_count)) is None:
+            if (tail := run.select_next_samples(tail_count)) is None:
                 propose_blocks(self._proposer, needs_slots=True)
                 return
         candidates, now = self._membership.get_candidates(), self._environment.get_time()
@@ -216,7 +216,7 @@ class EpochOpener:
         run = self._run
         if run.epoch is None or run.is_epoch_provisional:
             return True
-        return run.epoch.schedule.select_samples(run.get_remaining_samples()) is not None
+        return run.select_next_samples(run.get_remaining_samples()) is not None
 
     def _check_conflicts(self, inventory: InventoryRound) -> str:
         """Nothing committed shows which of a client's two processes has the right new data."""

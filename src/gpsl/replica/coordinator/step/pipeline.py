@@ -277,6 +277,7 @@ class Pipeline:
             reply.schedule,
             planned_steps,
             row_checksum=None if window.spec.trains_client else window.stored_rows.checksum,
+            skips_void_slots=not window.spec.trains_client,
         )
 
     def retain_weights(self, digests: Iterable[bytes]) -> None:
@@ -410,7 +411,7 @@ class Pipeline:
             step_count = self._get_step_count(plan, completed_steps, remaining_samples)
             if window and (step_count, plan.trains_client) != (window.step_count, window.spec.trains_client):
                 break
-            selection = self._select_samples(step_count)
+            selection = self._select_samples(step_count, plan)
             if selection is None or self._has_withdrawn_client(selection, completed_steps):
                 break
             selections[index] = self.cursor, selection
@@ -438,7 +439,7 @@ class Pipeline:
         if plan is None or self._has_stale_cursor or not self._has_next_window() or self._is_paced():
             return False
         step_count = self._get_step_count(plan, self._opened_steps, self.remaining_samples)
-        start, selection = self.cursor, self._select_samples(step_count)
+        start, selection = self.cursor, self._select_samples(step_count, plan)
         self.needs_slots = selection is None
         if selection is None:
             return False
@@ -518,7 +519,8 @@ class Pipeline:
             and self._environment.get_time() < windows[-1].requested_at + MAX_PACING_DELAY_S
         )
 
-    def _select_samples(self, step_count: int) -> Selection | None:
+    def _select_samples(self, step_count: int, plan: PlannedWindow) -> Selection | None:
         if self.is_boundary:
             return self._run.select_boundary_samples()
-        return self._schedule.select_samples(step_count * self._run.settings.training.batch_size, self.cursor)
+        row_count = step_count * self._run.settings.training.batch_size
+        return self._schedule.select_samples(row_count, self.cursor, skips_void_slots=not plan.trains_client)
