@@ -11,6 +11,7 @@ from gpsl.ledger import commands
 from gpsl.ledger.early_stopping import EarlyStopping
 from gpsl.ledger.epoch import Epoch
 from gpsl.ledger.epoch_loss import EpochLoss
+from gpsl.ledger.layout import Layout
 from gpsl.sampling.draws import SLOT_DTYPE
 from gpsl.sampling.permutation import INDEX_DTYPE
 from gpsl.sampling.schedule import EpochCounts, Selection, rank_occurrences
@@ -116,6 +117,11 @@ class RunState(msgspec.Struct):
     """One more than the last window of any `SkipBackward`, until a `RestoreBackward`."""
     inventories: dict[int, list[commands.RecordedInventory]] = {}
     """By client, for consecutive epochs from `next_epoch_index` on."""
+    publication: commands.PublishWeights | None = None
+    validation_uploads: dict[int, list[commands.ValidationUpload]] = {}
+    """By client, oldest first."""
+    validation_row_count: int = 0
+    """Their total size, in rows of the training layout."""
 
     @property
     def first_unsealed_window(self) -> int:
@@ -198,6 +204,19 @@ class RunState(msgspec.Struct):
             return self.settings.training.max_prefetch_bytes > 0
         return not (self.planned_windows[0].trains_client or self.is_epoch_provisional)
 
+    @property
+    def row_layout(self) -> Layout | None:
+        """The layout of the stored rows. It is provisional before the run is initialized."""
+        command = self.initialization or self.publication
+        return command.layout if command else None
+
+    def estimate_pool_size(self) -> int:
+        """Count the samples of a later epoch. A client that has not reported yet counts as an average one."""
+        pool_size = sum(self.holdings.values())
+        if self.publication and self.holdings and not self.initialization:
+            pool_size = max(pool_size, pool_size * self.publication.client_count // len(self.holdings))
+        return max(pool_size, 1)
+
     def get_inventory(self, client: int, epoch: int) -> commands.RecordedInventory | None:
         return next(
             (item for item in self.inventories.get(client, ()) if item.allocation.epoch == epoch), None
@@ -205,7 +224,7 @@ class RunState(msgspec.Struct):
 
     def list_future_allocations(self, client: int) -> list[commands.Allocation]:
         """Return the allocations, without heads, of the later epochs whose rows `client` may upload."""
-        layout = self.initialization.layout if self.initialization else None
+        layout = self.row_layout
         inventories = itertools.takewhile(
             lambda item: layout is not None and item.layout == layout, self.inventories.get(client, ())
         )

@@ -199,6 +199,10 @@ class EpochSchedule:
         self.unreadable_counts[client] += np.count_nonzero(~find_keys(self.void_keys, keys))
         self._add_void_keys(keys, _ALL_ROWS if is_substituted else 0)
 
+    def is_unreadable(self, client: int, position: int) -> bool:
+        """Return whether `drop_samples` has recorded the sample, whose slot no commit may have passed."""
+        return (client << 32 | position) in self.void_keys[self.void_planned_rows == _ALL_ROWS]
+
     def remove_client(self, client: int, planned_rows: int = 0, is_deferred: bool = False) -> None:
         if is_deferred:
             self.deferrals[client] = self.get_deferral(client)

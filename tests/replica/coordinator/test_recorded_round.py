@@ -34,7 +34,7 @@ class FrozenRun:
         self.propose(commands.InitializeRun(b"", LAYOUT, PipelineSettings(), 1, 0, bytes(32), b""))
         self.propose(commands.OpenEpoch(0, [commands.Allocation(0, n, b"") for n in sample_counts], b""))
         for _ in range(epochs):
-            self.recorder.request_next_inventories(lambda client, epoch: True)
+            self.recorder.request_next_inventories(range(len(sample_counts)), lambda client, epoch: True)
             while self.requests:
                 client, request = self.requests.pop()
                 assert self.recorder.record_inventory(client, self.build_reply(client, request))

@@ -62,7 +62,7 @@ class RunChecker:
         self._scenario = scenario
         self._coverage = coverage
         self._pause_step = start.pause_step
-        self.is_stopped = False
+        self.is_stopped = self.has_published_weights = False
         self._extended_total_steps = None
         self.used_samples = {}
         """A dict, to keep the order of use."""
@@ -123,6 +123,8 @@ class RunChecker:
             case commands.InitializeRun():
                 self.reference.awaits_verdict = command.pipeline.trial
                 self._add_link(command, entry)
+            case commands.PublishWeights():
+                self.has_published_weights = True
             case commands.RecordHoldings():
                 reports = command.sample_counts.items()
                 require(

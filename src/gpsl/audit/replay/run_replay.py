@@ -64,6 +64,8 @@ class _RunReplay:
                     raise ReplayError("P3", "the run is initialized a second time")
                 self.history.initialization, self.history.schedule = command, ScheduleReplay(command)
                 self._append_link(0, command.weights_digest, logged.digest)
+            case commands.PublishWeights():
+                self.history.publication = command
             case commands.RecordHoldings():
                 for client, sample_count in command.sample_counts.items():
                     self._update_holdings(client, sample_count)

@@ -264,11 +264,11 @@ class Coordinator:
     def _handle_store_event(self, event: store_messages.StoreEvent) -> None:
         if isinstance(event, store_messages.RowsFilled):
             self.leadership.call_run_leader(lambda leader: leader.prefetcher.handle_rows_filled(event))
+        elif isinstance(event, store_messages.PlaintextRead):
+            self.leadership.call_run_leader(lambda leader: leader.handle_stored_reply(event))
         else:
             client = self.store.handle_transfer_event(event).stream.key.client
-            self.leadership.call_run_leader(
-                lambda leader: leader.prefetcher.handle_transfer_event(client, event)
-            )
+            self.leadership.call_run_leader(lambda leader: leader.handle_transfer_event(client, event))
 
     def _handle_chain_damage(self, detail: str) -> None:
         """The next `RunLeader` makes the gateways open the new file."""

@@ -24,8 +24,10 @@ from gpsl.replica.coordinator.membership.sample_reports import SampleReports
 from gpsl.replica.coordinator.membership.session_arbiter import SessionArbiter
 from gpsl.replica.coordinator.membership.sessions import Sessions
 from gpsl.replica.coordinator.membership.timeouts import ClientTimers
+from gpsl.replica.coordinator.prefetch.lookahead import Lookahead
 from gpsl.replica.coordinator.prefetch.prefetcher import Prefetcher
-from gpsl.replica.coordinator.prefetch.store import RowStore
+from gpsl.replica.coordinator.prefetch.store import RowStore, TransferEvent
+from gpsl.replica.coordinator.prefetch.validation_streams import ValidationReader
 from gpsl.replica.coordinator.proposer import Proposer
 from gpsl.replica.coordinator.step.pipeline import Pipeline
 from gpsl.replica.coordinator.step.row_changes import RowChanges
@@ -35,6 +37,7 @@ from gpsl.replica.coordinator.step.window_state import (
 )
 from gpsl.replica.messages import gateway_messages as local
 from gpsl.replica.messages import trainer_messages as trainer
+from gpsl.replica.messages.store_messages import PlaintextRead
 from gpsl.schedule.speed import SpeedMeter
 from gpsl.training_hours import TrainingHours
 
@@ -103,6 +106,15 @@ class RunLeader:
         self.opener = EpochOpener(
             proposer, prepared, environment, self.sessions, self.arbiter, self.membership, self.fail_run
         )
+        self.lookahead = Lookahead(
+            proposer,
+            self.prefetcher,
+            self.opener.recorder,
+            self.sessions,
+            environment,
+            prepared.has_validation,
+        )
+        self._validation_reader = ValidationReader(run, store, environment)
         environment.write_links(run.run_id, 0, b"")  # The gateways open the chain, and cannot create it.
         fingerprint = prepared.definition_digest or prepared.fingerprint
         past_runs = proposer.proposed.past_runs
@@ -187,6 +199,14 @@ class RunLeader:
         if not self.run.is_finished:
             self.proposer.propose(commands.PauseRun(self.run.step_count, error))
 
+    def handle_transfer_event(self, client: int, event: TransferEvent) -> None:
+        self.prefetcher.handle_transfer_event(client, event)
+        self.lookahead.handle_transfer_event(client)
+
+    def handle_stored_reply(self, event: PlaintextRead) -> None:
+        if (result := self._validation_reader.take_reply(event)) and self.evaluation:
+            self.evaluation.handle_stored_reply(*result)
+
     def handle_tick(self) -> None:
         now = self.environment.get_time()
         if self._hours.find_next_start(self.environment.get_wall_time()) != self.resumes_at:
@@ -208,9 +228,10 @@ class RunLeader:
             self.membership.guarded_loss, self.membership.guarded_clients = None, []
             return
         if self.pipeline:
-            for client in self.reports.handle_tick(self.pipeline, now):
-                self.prefetcher.retry_unreadable_rows(client)
+            for client, needs_read in self.reports.handle_tick(self.pipeline, now).items():
+                self.prefetcher.retry_unreadable_rows(client, needs_read)
         self.prefetcher.handle_tick()
+        self.lookahead.handle_tick(now)
         operations = (self.pipeline, self.opener.inventory, self._get_blocking_evaluation())
         client_sets = [work.get_awaited_clients() for work in operations if work]
         if self.pipeline and self.reports.awaits_evaluation:  # The windows after it time out no client.
@@ -226,7 +247,7 @@ class RunLeader:
         deferred_clients = self._get_last_deferred_clients()
         is_waiting = (client_sets or deferred_clients) and not self.changes.is_delaying_requests()
         awaited_clients = deferred_clients.union(*client_sets) if is_waiting else None
-        owes_rows = self.prefetcher.owes_rows if self.prefetcher.is_active else None
+        owes_rows = self.lookahead.owes_data if self.prefetcher.is_active else None
         self.opener.handle_tick(now, self.membership.check_timeouts(now, awaited_clients, owes_rows))
         if self.pipeline:
             self._deferrals.defer_silent_clients(self.pipeline, self.membership.timers)
@@ -333,4 +354,6 @@ class RunLeader:
                 return
             interval_count = max(1, len(run.holdings) / CLIENTS_PER_EVALUATION_INTERVAL)
             self._next_evaluation_at = now + interval_count * MIN_EVALUATION_INTERVAL_S
-            self.evaluation = Evaluation(next(self._ids), run, checkpoint, self.environment, self.sessions)
+            self.evaluation = Evaluation(
+                next(self._ids), run, checkpoint, self.environment, self.sessions, self._validation_reader
+            )

@@ -80,6 +80,7 @@ def _open_session(leader: RunLeader, gateway: int, event: local.SessionOpened) -
         leader.membership.offer_return(client)
     leader.admissions.handle_session_opened(client)
     leader.prefetcher.handle_session_opened(client)
+    leader.lookahead.handle_session_opened(client)
     if leader.pipeline:
         leader.pipeline.requests.repeat_requests(client)
         leader.changes.seals.repeat_requests(client, leader.pipeline)
@@ -141,6 +142,8 @@ def _handle_client_event(leader: RunLeader, client: int, event: wire.ClientEvent
             leader.membership.timers.record_problem(client)
             if event.code == error_codes.PASS_MISMATCH and leader.reports.allow_new_attempt(client):
                 leader.discard_speculation()
+        case wire.ValidationReply() if leader.lookahead.validation.handle_reply(client, event):
+            pass
         case wire.ValidationReply() if leader.evaluation and leader.evaluation.expects_reply(client, event):
             if problem := leader.evaluation.handle_client_reply(client, event):
                 leader.membership.report_problem(client, problem.detail, problem.is_outage)

@@ -38,6 +38,25 @@ class FillRows(Message):
     """Three uint32 arrays: each row's index among the rows of `sources`, window offset, and client."""
 
 
+class WritePlaintext(Message):
+    """Stores whole blocks that the coordinator holds, as one transfer."""
+
+    transfer_id: int
+    destination: BlockRange
+    plaintext: memoryview
+
+
+class ReadPlaintext(Message):
+    read_id: int
+    source: BlockRange
+
+
+class PlaintextRead(Message):
+    read_id: int
+    plaintext: memoryview
+    """Empty if a block is missing or damaged."""
+
+
 class DeleteBlocks(Message):
     ranges: list[BlockRange]
     whole_files: list[BlockRange]
@@ -74,5 +93,5 @@ class RowsFilled(Message):
     """The indices of the `sources` with a block that is missing or fails its authentication."""
 
 
-StoreCommand = RequestUploads | ReserveDiskSpace | FillRows | DeleteBlocks
-StoreEvent = BlocksStored | TransferAborted | RowsFilled
+StoreCommand = RequestUploads | ReserveDiskSpace | WritePlaintext | ReadPlaintext | FillRows | DeleteBlocks
+StoreEvent = BlocksStored | TransferAborted | PlaintextRead | RowsFilled

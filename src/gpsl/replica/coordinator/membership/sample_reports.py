@@ -126,8 +126,8 @@ class SampleReports:
     def get_outlier_clients(self) -> list[int]:
         return sorted({client for (client, _), held in self._held.items() if held.has_outlier})
 
-    def handle_tick(self, pipeline: Pipeline, now: float) -> list[int]:
-        """Repeat the requests of the held reports that are due, and return their clients."""
+    def handle_tick(self, pipeline: Pipeline, now: float) -> dict[int, bool]:
+        """Repeat the due requests of held reports. Map their clients to whether they must read again."""
         self._held = {
             (client, index): held
             for (client, index), held in self._held.items()
@@ -135,14 +135,16 @@ class SampleReports:
             and held.window.state is held.state
             and client in held.window.missing_clients
         }
+        released_clients = set()
         for (client, _), held in self._held.items():
             if held.awaits_evaluation and not self._run.is_evaluation_due(held.window.spec.completed_steps):
                 held.awaits_evaluation, self._retry_times[client] = False, now
+                released_clients.add(client)
         clients = [client for client, time in self._retry_times.items() if time <= now]
         for client in clients:
             del self._retry_times[client]
             pipeline.requests.repeat_requests(client)
-        return clients
+        return {client: client not in released_clients for client in clients}
 
     def judge_burst(self, window: Window | None, client: int, burst: Burst, now: float) -> bool:
         """Return whether the unreadable samples may be dropped. If they may be an outage, hold `window`."""
@@ -224,6 +226,12 @@ class SampleReports:
             f"{report.limit:.3g} (max_input_ratio times the median client's)"
         )
         self._report_problem(client, detail, is_outage=False)
+        if not window.spec.trains_client:  # The client uploads nothing, so it cannot renew its other reports.
+            self._held = {
+                key: held
+                for key, held in self._held.items()
+                if key[0] != client or held.window.spec.trains_client or held.window.stored_rows.is_filled
+            }
         self._hold_report(window, client, now).has_outlier = True
 
     def _drop_samples(self, first_window: int = -1) -> None:
@@ -235,6 +243,7 @@ class SampleReports:
                 and run.epoch.schedule.is_active[client]
                 and window.spec.window >= run.window_count  # Or else a repeated request has read the sample.
                 and window.needs_sample(client, position)
+                and not run.epoch.schedule.is_unreadable(client, position)
             ):
                 groups.setdefault((client, detail), set()).add(position)
         self.errors, self._head_error = {}, None

@@ -57,7 +57,7 @@ def plan_targets(run: RunState, row_count: int) -> dict[int, list[Target]]:
                 rows_per_rank = lead_rows / remaining_count
                 targets[client] = [Target(allocation, start, position + count, 0, rows_per_rank, is_last)]
     if lead_rows < row_count:
-        pool_size = max(1, sum(run.holdings.values()))
+        pool_size = run.estimate_pool_size()
         for client in run.inventories:
             later_targets = _plan_later_epochs(run, client, lead_rows, row_count, pool_size, deviations)
             targets.setdefault(client, []).extend(later_targets)

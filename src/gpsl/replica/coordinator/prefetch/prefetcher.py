@@ -52,7 +52,7 @@ class Prefetcher:
         self._weights = WeightsCache(weight_bytes, leader.environment.read_blob)
         self._uploads = UploadScheduler(run, store, leader.sessions, leader.environment)
         self._feeder = WindowFeeder(run, store, self._weights, leader.environment)
-        self._final_weights: RowWeights | None = None
+        self.final_weights: RowWeights | None = None
         self._targets: dict[int, list[Target]] = {}
         self._planned_state: object = None
         self._loss_count = store.loss_count
@@ -64,11 +64,11 @@ class Prefetcher:
     @property
     def is_active(self) -> bool:
         """Whether clients upload beyond the open windows."""
-        return self._final_weights is not None
+        return self.final_weights is not None
 
     def list_stored_ranges(self, client: int, allocation: Allocation) -> list[Interval]:
         """Return the ranges of the uncommitted ranks of `allocation` that this replica stores."""
-        weights_id = self._final_weights.weights_id if self._final_weights else b""
+        weights_id = self.final_weights.weights_id if self.final_weights else b""
         if (stream := self.store.streams.get(build_stream_key(client, allocation, weights_id))) is None:
             return []
         first_rank, block_rows = (
@@ -86,6 +86,10 @@ class Prefetcher:
         run = self._run
         current_allocation = run.epoch.get_allocation(client) if run.epoch else None
         for allocation in (current_allocation, *run.list_future_allocations(client)):
+            if allocation and allocation.epoch == epoch >= run.settings.training.epochs:
+                ranges = self.list_stored_ranges(client, allocation)
+                candidates = run.get_head_candidate_ranks(client, epoch)
+                return all(any(start <= rank < stop for start, stop in ranges) for rank in candidates)
             if allocation and allocation.epoch == epoch:
                 ranks = get_first_rank(run, client, allocation), allocation.sample_count
                 return ranks[0] == ranks[1] or self.list_stored_ranges(client, allocation) == [ranks]
@@ -128,12 +132,12 @@ class Prefetcher:
                 for client in window.stored_rows.unreadable_offsets:
                     self._report_unreadable_rows(window, client)
 
-    def retry_unreadable_rows(self, client: int) -> None:
+    def retry_unreadable_rows(self, client: int, needs_read: bool) -> None:
         """Ask again for the marked rows that hold a window back. An offline client's marks stand."""
         for window in self._list_unfilled_windows():
             if client not in window.stored_rows.unreadable_offsets:
                 continue
-            if client in self._leader.sessions:
+            if needs_read and client in self._leader.sessions:
                 for run in window.stored_rows.list_runs(client):
                     self.store.discard_blocks(*run)
             else:
@@ -172,12 +176,12 @@ class Prefetcher:
         run, store, pipeline = self._run, self.store, self._leader.pipeline
         if (state := (store.prune_count, has_final_weights(run))) == self._planned_state:
             return
-        self._planned_state, self._final_weights = state, self._weights.load_final_weights(run)
-        self._targets = plan_targets(run, store.count_capacity_rows()) if self._final_weights else {}
+        self._planned_state, self.final_weights = state, self._weights.load_final_weights(run)
+        self._targets = plan_targets(run, store.count_capacity_rows()) if self.final_weights else {}
         self._due_clients.update(self._targets)
         if store.streams:
             all_rows = (window.stored_rows for window in pipeline.windows.values()) if pipeline else ()
-            used_weights = [self._final_weights, *(rows.weights for rows in all_rows if rows.has_plan)]
+            used_weights = [self.final_weights, *(rows.weights for rows in all_rows if rows.has_plan)]
             store.retain_weights({weights.weights_id for weights in used_weights if weights})
 
     def _request_rows(self, windows: list[Window]) -> None:
@@ -188,8 +192,8 @@ class Prefetcher:
                     if client in (rows := window.stored_rows).missing_clients:
                         runs = rows.list_runs(client)
                         self._uploads.request_required_rows(client, runs, rows.weights, window.spec.window)
-                if self._final_weights and (targets := self._targets.get(client)):
-                    self._uploads.request_target_rows(client, targets, self._final_weights)
+                if self.final_weights and (targets := self._targets.get(client)):
+                    self._uploads.request_target_rows(client, targets, self.final_weights)
         self._uploads.send_requests()
 
     def _handle_failure(self, client: int, upload: OpenUpload, failure: wire.RowFailure) -> None:

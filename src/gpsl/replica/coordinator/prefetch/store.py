@@ -21,7 +21,13 @@ from gpsl.ledger.layout import Layout
 from gpsl.ledger.state import ClusterState
 from gpsl.replica.coordinator.environment import Environment, broadcast_command
 from gpsl.replica.coordinator.prefetch.intervals import Interval
-from gpsl.replica.coordinator.prefetch.streams import Stream, StreamKey, find_allocation, get_first_rank
+from gpsl.replica.coordinator.prefetch.streams import (
+    Stream,
+    StreamKey,
+    find_allocation,
+    get_first_rank,
+    invalidates_early_rows,
+)
 from gpsl.replica.messages import store_messages as local
 from gpsl.replica.messages.row_blocks import BlockFormat, BlockRange, StreamFile, get_block_format
 from gpsl.schedule.memory import TensorSizes, add_page_tables
@@ -82,8 +88,8 @@ class RowStore:
 
     @property
     def layout(self) -> Layout:
-        assert self._state.run and self._state.run.initialization
-        return self._state.run.initialization.layout
+        assert self._state.run and self._state.run.row_layout
+        return self._state.run.row_layout
 
     @property
     def block_format(self) -> BlockFormat:
@@ -104,7 +110,9 @@ class RowStore:
     def count_max_memory_bytes(self) -> int:
         """Return the part of `max_in_flight_bytes` that the open windows leave."""
         run = self._state.run
-        assert run and run.schedule
+        assert run
+        if run.schedule is None:
+            return 0
         training, row_bytes = run.settings.training, self.block_format.row_dtype.itemsize
         span_bytes = MAX_OPEN_WINDOWS * run.schedule.window_steps * training.batch_size * row_bytes
         used_bytes = add_page_tables(span_bytes, self._environment.gateway_count)
@@ -204,9 +212,19 @@ class RowStore:
             clients = {client for client, serials in enumerate(previous) if serials - self._serials[client]}
             self.loss_count += bool(clients)
             self._delete_streams([stream for key, stream in self.streams.items() if key.client in clients])
-        elif isinstance(command, commands.StartRun) or (self.streams and run and run.is_finished):
+        elif isinstance(command, commands.StartRun) or (run and invalidates_early_rows(run, command)):
+            self.loss_count += 1
             self._delete_streams(list(self.streams.values()))
             self.disk_problem = ""
+        elif self.streams and run and run.is_finished:  # Only the final evaluation may still need rows.
+            self.disk_problem = ""
+            self._delete_streams(
+                [
+                    s
+                    for key, s in self.streams.items()
+                    if key.epoch != commands.VALIDATION_EPOCH or not find_allocation(run, key)
+                ]
+            )
         elif isinstance(command, commands.CommitWindow):
             if run and self.streams:
                 row_count = (run.step_count - self._pruned_step) * run.settings.training.batch_size

@@ -3,7 +3,7 @@
 import dataclasses
 from typing import NamedTuple
 
-from gpsl.ledger.commands import Allocation
+from gpsl.ledger.commands import VALIDATION_EPOCH, Allocation, Command, InitializeRun, OpenEpoch
 from gpsl.ledger.run_state import RunState
 from gpsl.replica.coordinator.prefetch.intervals import IntervalSet
 from gpsl.replica.messages.row_blocks import BlockRange, StreamFile
@@ -50,7 +50,11 @@ def build_stream_key(client: int, allocation: Allocation, weights_id: bytes) -> 
 def find_allocation(run: RunState, key: StreamKey) -> Allocation | None:
     """Return the allocation whose rows the stream holds, or None if no later step can use them."""
     client, candidates = key.client, list[Allocation | None]()
-    if run.epoch and key.epoch <= run.epoch.index:
+    if key.epoch == VALIDATION_EPOCH:
+        is_evaluated = run.epoch is None or (run.evaluation and run.evaluation.step == run.step_count)
+        if not (run.is_finished and is_evaluated):
+            candidates += (upload.allocation for upload in run.validation_uploads.get(client, ()))
+    elif run.epoch and key.epoch <= run.epoch.index:
         if client not in run.departures:
             candidates.append(run.epoch.get_allocation(client))
     else:
@@ -68,3 +72,12 @@ def get_first_rank(run: RunState, client: int, allocation: Allocation) -> int:
         return 0
     position = int(run.epoch.schedule.positions[client])
     return position if position == allocation.sample_count else position - allocation.head_count
+
+
+def invalidates_early_rows(run: RunState, command: Command) -> bool:
+    """Return whether `command` refutes the layout or the limits of the run's `PublishWeights`."""
+    if run.publication is None:
+        return False
+    if isinstance(command, OpenEpoch) and command.epoch == 0:
+        return not all(map(run.publication.satisfies_limits, filter(None, command.allocations)))
+    return isinstance(command, InitializeRun) and command.layout != run.publication.layout

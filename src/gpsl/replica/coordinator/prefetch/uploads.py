@@ -121,8 +121,7 @@ class UploadScheduler:
         run, session, block_format = self._run, self._states[client], self._store.block_format
         if session.retry_time or session.has_failed_required_rows:
             return
-        assert run.schedule
-        window_rows = run.schedule.window_steps * run.settings.training.batch_size
+        window_rows = (run.schedule.window_steps if run.schedule else 1) * run.settings.training.batch_size
         free_blocks = self._store.count_free_bytes() // block_format.stored_bytes
         for target in targets:
             allocation = target.allocation

@@ -48,6 +48,8 @@ class WeightsCache:
 
     def load_final_weights(self, run: RunState) -> RowWeights | None:
         """Return the weights of all later windows of the committed `run`, if they are known."""
+        if run.publication and not run.initialization:
+            return self.load_weights(0, run.publication.weights_digest)
         if not has_final_weights(run):
             return None
         return self.load_weights(run.window_count, run.weights_digests[-1])

@@ -6,6 +6,7 @@ from gpsl.replica.gateway.chain_feed import ChainFeed
 from gpsl.replica.gateway.peer import Peer
 from gpsl.replica.gateway.store.blocks import BlockStorage
 from gpsl.replica.gateway.store.fills import WindowFiller
+from gpsl.replica.gateway.store.transfer import TransferWriter
 from gpsl.replica.gateway.store.uploads import UploadRelay
 from gpsl.replica.messages import store_messages as local
 from gpsl.transport.arena import SharedMemory
@@ -31,7 +32,20 @@ class StoreRelay:
                 self.uploads.send_requests(command, batch_index)
             case local.FillRows():
                 self.fills.fill_rows(command)
+            case local.WritePlaintext():
+                writer = TransferWriter(command.transfer_id, command.destination, self._storage, self._emit)
+                writer.write_blocks(command.plaintext)
+            case local.ReadPlaintext():
+                self._read_plaintext(command)
             case local.DeleteBlocks():
                 self._storage.delete_blocks(command, self._emit)
             case local.ReserveDiskSpace():
                 self._storage.reserved_disk_bytes = command.byte_count
+
+    def _read_plaintext(self, command: local.ReadPlaintext) -> None:
+        def report_blocks(blocks: list[bytes]) -> None:
+            self._emit(
+                local.PlaintextRead(command.read_id, memoryview(b"".join(blocks) if all(blocks) else b""))
+            )
+
+        self._storage.read_blocks([command.source], report_blocks)
