@@ -54,6 +54,9 @@ ends in the third shift. The limit of 4 epochs bounds how late a new sample ente
 `InitializeRun` depends on every client's count, so it cannot come earlier without making the result depend on who reported first. A
 `PublishWeights` entry carries only the client-side weights. Streams are keyed by their weights, so a wrong guess costs an upload, never a wrong row.
 
+An epoch opens, and an attempt starts, only when every proposal has committed. In the first run with 900 clients, their inventories kept
+the log busy, and delayed the first step by 14 s. Such entries now wait while the leader does.
+
 An early inventory does not raise the client's holdings. Otherwise a list that grows for epoch 3 would make epoch 2 report a loss.
 
 ## Validation

@@ -329,9 +329,9 @@ def test_slow_revision_leaves_the_later_windows_to_the_next_attempt():
     pipeline, select_samples = leader.pipeline, leader.pipeline._select_samples
     leader.advance_pipeline()
 
-    def select_slowly(step_count):
+    def select_slowly(step_count, plan):
         leader.now += 0.4 * MAX_REVISION_S
-        return select_samples(step_count)
+        return select_samples(step_count, plan)
 
     pipeline._select_samples = select_slowly
     departure = commands.Departure(0, "operator", 0, STEP_COUNT, False)

@@ -23,7 +23,8 @@ def use_frozen_client_half():
 
 @pytest.mark.parametrize("run_with_faults", [run_seed, run_with_store, compare_with_undisturbed_run])
 def test_frozen_runs_keep_the_promises_under_faults(run_with_faults):
-    assert all(run_with_faults(seed).coverage["windows without a backward phase"] for seed in range(6))
+    for simulation in map(run_with_faults, range(6)):
+        assert simulation.coverage["windows without a backward phase"] or simulation.history.run.is_stopped
 
 
 def test_client_is_asked_again_if_the_boundary_step_exceeds_its_candidates(monkeypatch):

@@ -13,6 +13,7 @@ from gpsl.errors import OLD_RUN_REMEDY
 from gpsl.ledger import commands
 from gpsl.replica.coordinator.abandonment import plan_successor
 from gpsl.replica.coordinator.activity import ActivityRecorder
+from gpsl.replica.coordinator.background_proposals import BackgroundProposals
 from gpsl.replica.coordinator.environment import Environment, broadcast_command
 from gpsl.replica.coordinator.epoch.blocks import propose_blocks
 from gpsl.replica.coordinator.epoch.opener import EpochOpener
@@ -106,6 +107,7 @@ class RunLeader:
         self.opener = EpochOpener(
             proposer, prepared, environment, self.sessions, self.arbiter, self.membership, self.fail_run
         )
+        self.background = BackgroundProposals(lambda: self.phase is LeaderPhase.COMMITTING)
         self.lookahead = Lookahead(
             proposer,
             self.prefetcher,
@@ -201,7 +203,7 @@ class RunLeader:
 
     def handle_transfer_event(self, client: int, event: TransferEvent) -> None:
         self.prefetcher.handle_transfer_event(client, event)
-        self.lookahead.handle_transfer_event(client)
+        self.background.submit_action(lambda: self.lookahead.handle_transfer_event(client))
 
     def handle_stored_reply(self, event: PlaintextRead) -> None:
         if (result := self._validation_reader.take_reply(event)) and self.evaluation:
@@ -298,6 +300,7 @@ class RunLeader:
         if self.pipeline and not self.pipeline.is_boundary:
             propose_blocks(self.proposer, self.pipeline.needs_slots)
         self.prefetcher.process_changes(not (self.run.is_finished or self.run.is_paused or self.resumes_at))
+        self.background.run_actions()
         self.activity.set_training(phase is not LeaderPhase.IDLE)
         if not self.resumes_at:
             self._advance_evaluation()

@@ -49,6 +49,8 @@ def handle_session_event(leader: RunLeader, gateway: int, event: local.SessionEv
             leader.sessions.close_session(event.client, gateway)
         case local.UnreadableResult() if leader.pipeline:
             leader.reports.handle_unreadable_samples(leader.pipeline, event, leader.environment.get_time())
+        case local.FromClient() if _may_cause_entry(leader, event.client, event.event):
+            leader.background.submit_action(lambda: _handle_client_event(leader, event.client, event.event))
         case local.FromClient():
             _handle_client_event(leader, event.client, event.event)
 
@@ -97,6 +99,12 @@ def _has_masks_in_flight(leader: RunLeader, client: int) -> bool:
         or (w.state in MASKED_STATES and client == w.key_holder)
         for w in windows
     )
+
+
+def _may_cause_entry(leader: RunLeader, client: int, event: wire.ClientEvent) -> bool:
+    if isinstance(event, wire.ValidationReply):
+        return leader.lookahead.validation.is_uploading(client, event.evaluation_id)
+    return isinstance(event, wire.Inventory) and bool(event.head_candidates)
 
 
 def _handle_client_event(leader: RunLeader, client: int, event: wire.ClientEvent) -> None:

@@ -78,11 +78,14 @@ class ValidationUploader:
         self._uploads.pop(client, None)
         self._attempted_epochs.pop(client, None)
 
+    def is_uploading(self, client: int, upload_id: int) -> bool:
+        return client in self._uploads and self._uploads[client].upload_id == upload_id
+
     def handle_reply(self, client: int, reply: ValidationReply) -> bool:
         """Return whether `reply` belongs to an upload."""
-        upload = self._uploads.get(client)
-        if upload is None or reply.evaluation_id != upload.upload_id:
+        if not self.is_uploading(client, reply.evaluation_id):
             return False
+        upload = self._uploads[client]
         is_expected = reply.first_row == upload.next_row and not (reply.error or upload.transfer)
         if is_expected and upload.entry is None and self._is_current(client):
             upload.entry = self._record_upload(client, reply.total_rows)

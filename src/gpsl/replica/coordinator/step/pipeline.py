@@ -336,7 +336,7 @@ class Pipeline:
             MAX_PREDICTED_STEPS,
             (run.pause_step or sys.maxsize) - self._opened_steps,
         )
-        if step_count > 0 and (selection := self._select_samples(step_count)):
+        if step_count > 0 and (selection := self._select_samples(step_count, self._run.planned_windows[-1])):
             clients = window.rows.assignments
             window.upcoming_rows = find_upcoming_rows(selection, self._next_to_open, batch_size, clients)
 
