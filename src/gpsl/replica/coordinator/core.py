@@ -29,6 +29,7 @@ from gpsl.replica.coordinator.operator.operations import (
     exclude_revoked_clients,
 )
 from gpsl.replica.coordinator.operator.requests import OperatorRequests
+from gpsl.replica.coordinator.prefetch.copier import RowCopier
 from gpsl.replica.coordinator.prefetch.store import RowStore
 from gpsl.replica.coordinator.run_leader import RunLeader
 from gpsl.replica.coordinator.session_events import handle_session_event
@@ -63,8 +64,14 @@ class Coordinator:
         self._reachability = ReachabilityMonitor(replica_id, state, environment)
         self.spans = Spans(environment)
         self.store = RowStore(state, environment)
+        self.copier = RowCopier(replica_id, state, self.store, environment)
         self.leadership: Leadership = Leadership(
-            state, environment, self.spans, self.store, lambda: self.operator_requests.repeat_queued_changes()
+            state,
+            environment,
+            self.spans,
+            self.store,
+            self.copier,
+            lambda: self.operator_requests.repeat_queued_changes(),
         )
         self.task = TaskPreparation(
             replica_id, state, environment, self.leadership, lambda: len(self.replicas.voter_ids)
@@ -152,6 +159,7 @@ class Coordinator:
     def handle_tick(self) -> None:
         self.spans.handle_tick()
         self.store.handle_tick()
+        self.copier.handle_tick(self.consensus_status.leader_id, self.replicas.voter_ids)
         self.health.check_processes()
         self.leadership.handle_tick()
         self.task.handle_tick()
@@ -218,6 +226,7 @@ class Coordinator:
         if proposer and self.leadership.run_leader:
             self.task.record_build(proposer)
             self.leadership.call_run_leader(RunLeader.process_changes)
+        self.copier.process_changes()
         self.store.send_deletions()
         pipeline = self.leadership.run_leader and self.leadership.run_leader.pipeline
         self.spans.end_other_training_passes(pipeline.training_pass if pipeline else None)
@@ -262,12 +271,15 @@ class Coordinator:
         )
 
     def _handle_store_event(self, event: store_messages.StoreEvent) -> None:
-        if isinstance(event, store_messages.RowsFilled):
+        if isinstance(event, store_messages.InventoryReceived):
+            self.copier.handle_inventory(event)
+        elif isinstance(event, store_messages.RowsFilled):
             self.leadership.call_run_leader(lambda leader: leader.prefetcher.handle_rows_filled(event))
         elif isinstance(event, store_messages.PlaintextRead):
             self.leadership.call_run_leader(lambda leader: leader.handle_stored_reply(event))
         else:
             client = self.store.handle_transfer_event(event).stream.key.client
+            self.copier.handle_transfer_event(event)
             self.leadership.call_run_leader(lambda leader: leader.handle_transfer_event(client, event))
 
     def _handle_chain_damage(self, detail: str) -> None:

@@ -25,6 +25,7 @@ from gpsl.replica.coordinator.membership.sample_reports import SampleReports
 from gpsl.replica.coordinator.membership.session_arbiter import SessionArbiter
 from gpsl.replica.coordinator.membership.sessions import Sessions
 from gpsl.replica.coordinator.membership.timeouts import ClientTimers
+from gpsl.replica.coordinator.prefetch.copier import RowCopier
 from gpsl.replica.coordinator.prefetch.lookahead import Lookahead
 from gpsl.replica.coordinator.prefetch.prefetcher import Prefetcher
 from gpsl.replica.coordinator.prefetch.store import RowStore, TransferEvent
@@ -75,6 +76,7 @@ class RunLeader:
         environment: Environment,
         spans: Spans,
         store: RowStore,
+        copier: RowCopier,
     ) -> None:
         assert proposer.is_idle and proposer.committed.run and proposer.proposed.run
         self.sessions = Sessions(environment, spans)
@@ -102,7 +104,7 @@ class RunLeader:
         )
         self._deferrals = Deferrals(run, self.changes, self.sessions, self.arbiter)
         self.reports = SampleReports(run, self.membership, self.changes, self.arbiter)
-        self.prefetcher = Prefetcher(self, store, prepared.sizes.client_weight_bytes)
+        self.prefetcher = Prefetcher(self, store, copier, prepared.sizes.client_weight_bytes)
         self.admissions = Admissions(proposer, self.sessions, self.arbiter, self.changes, self.membership)
         self.opener = EpochOpener(
             proposer, prepared, environment, self.sessions, self.arbiter, self.membership, self.fail_run

@@ -29,12 +29,14 @@ from gpsl.replica.gateway.package_server import BlobRangeReader, PackageServer
 from gpsl.replica.gateway.peer import Channel, Peer
 from gpsl.replica.gateway.revocation_exchange import RevocationExchange
 from gpsl.replica.gateway.store.blocks import BlockStorage
+from gpsl.replica.gateway.store.peer_links import DialPeer
 from gpsl.replica.gateway.store.relay import StoreRelay
 from gpsl.replica.gateway.traffic import TrafficMeter
 from gpsl.replica.gateway.warm_up import WarmUpQueue
 from gpsl.replica.gateway.window_relay import WindowRelay
 from gpsl.replica.gateway.windows import InvalidReplyError
 from gpsl.replica.messages import gateway_messages as local
+from gpsl.replica.messages.copy_messages import CopyRequest
 from gpsl.replica.messages.store_messages import StoreCommand
 from gpsl.source_code import describe_code_difference
 from gpsl.transport.arena import SharedMemory
@@ -60,6 +62,7 @@ class Gateway:
         read_blob_range: BlobRangeReader | None = None,
         timers: Timers | None = None,
         storage: BlockStorage | None = None,
+        dial_peer: DialPeer = lambda *_: None,
     ) -> None:
         self._emit = emit
         self._packages = PackageServer(emit, read_blob_range)
@@ -69,7 +72,9 @@ class Gateway:
         self._chain = ChainFeed(open_chain, self._handle_chain_damage)
         self._history = timers and HistoryQueue(self._chain, timers)
         self._relay = WindowRelay(emit, arena, self._chain, self._find_responsive_session)
-        self._store = storage and StoreRelay(emit, storage, arena, self._chain, self._find_responsive_session)
+        self._store = storage and StoreRelay(
+            emit, storage, arena, self._chain, self._find_responsive_session, dial_peer
+        )
         self._connection_ids = itertools.count()
         self._batch_count = 0
         self._warm_up = WarmUpQueue()
@@ -142,8 +147,11 @@ class Gateway:
             self._emit(local.Contact(contacts, queued_clients, self.heartbeat_interval_s))
 
     def handle_peer_message(
-        self, peer: Peer, message: wire.ClientMessage | operator_messages.FromOperator
+        self, peer: Peer, message: wire.ClientMessage | operator_messages.FromOperator | CopyRequest
     ) -> None:
+        if isinstance(message, CopyRequest) and self._store:
+            self._store.peers.handle_request(peer, message)
+            return
         if peer.client is not None and not peer.is_expiry_reported:
             # Not at admission: `gpsl client --check` sends only `Hello`, maybe with a bundle not yet in use.
             peer.is_expiry_reported = True
@@ -322,6 +330,8 @@ class Gateway:
 
     def _update_roster(self, roster: local.Roster) -> None:
         previous_replicas, self._roster = self._roster.replicas, roster
+        if self._store:
+            self._store.peers.replicas = roster.replicas
         self._client_indices = {client.name: index for index, client in enumerate(roster.clients)}
         for peer in list(self._peers.values()):
             if peer.client is not None and roster.replicas != previous_replicas:

@@ -25,8 +25,10 @@ from gpsl.replica.gateway.history_queue import Timers
 from gpsl.replica.gateway.pacing import Pacer
 from gpsl.replica.gateway.peer import Peer
 from gpsl.replica.gateway.store.blocks import BlockStorage
+from gpsl.replica.gateway.store.dialing import PeerDialer
 from gpsl.replica.gateway.store.disk_thread import DiskThread
 from gpsl.replica.messages import gateway_messages as local
+from gpsl.replica.messages.copy_messages import MAX_INVENTORY_BYTES, CopyRequest
 from gpsl.storage.blobs import read_blob_range
 from gpsl.storage.sparse_files import DiskFiles, MemoryFiles
 from gpsl.transport.arena import Arena
@@ -49,6 +51,7 @@ from gpsl.transport.tls_stream import TlsServerStream
 logger = logging.getLogger(__name__)
 
 _client_decoder = msgspec.msgpack.Decoder(client_messages.ClientMessage)
+_replica_decoder = msgspec.msgpack.Decoder(CopyRequest | client_messages.Hello)
 _operator_decoder = msgspec.msgpack.Decoder(operator_messages.FromOperator)
 
 
@@ -90,6 +93,7 @@ async def serve_gateway(config: GatewayConfig, coordinator_socket: socket.socket
             MemoryFiles(config.row_descriptor),
             DiskThread(DiskFiles(Path(config.prefetch_directory))).submit_job,
         ),
+        dial_peer=PeerDialer(credentials).dial_peer,
     )
     timer = HeartbeatTimer(gateway.heartbeat_interval_s, gateway.handle_heartbeat_timer)
     coordinator: Connection = Connection(
@@ -145,6 +149,9 @@ def _accept_connection(
             connection.on_message = BlobTransfers(
                 gateway, peer, emit, files.consensus_directory, authority
             ).handle_message
+        elif identity.role == "replica":
+            connection.decoder = _replica_decoder
+            connection.set_max_frame_bytes(MAX_INVENTORY_BYTES)
         else:
             connection.set_codec(FrameCodec(budget, follows_peer=True))
 

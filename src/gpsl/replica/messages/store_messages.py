@@ -64,6 +64,29 @@ class DeleteBlocks(Message):
     """Each is answered with a `TransferAborted` after the deletion."""
 
 
+class FetchBlocks(Message):
+    transfer_id: int
+    replica_id: int
+    source: BlockRange
+    destination: BlockRange
+
+
+class SendInventory(Message):
+    """It is discarded if the link has a backlog."""
+
+    replica_id: int
+    payload: bytes
+
+
+class CloseLink(Message):
+    replica_id: int
+
+
+class InventoryReceived(Message):
+    replica_id: int
+    payload: bytes
+
+
 class BlocksStored(Message, gc=False):
     """The transfer's next `block_count` blocks can be read. Its last block ends the transfer."""
 
@@ -80,6 +103,7 @@ class TransferAborted(Message):
 
     transfer_id: int
     failure: wire.RowFailure | None = None
+    """Set if the source has answered that it cannot supply the next block."""
     memory_error: str = ""
     """Set if the cause is this replica, and not the source."""
 
@@ -93,5 +117,15 @@ class RowsFilled(Message):
     """The indices of the `sources` with a block that is missing or fails its authentication."""
 
 
-StoreCommand = RequestUploads | ReserveDiskSpace | WritePlaintext | ReadPlaintext | FillRows | DeleteBlocks
-StoreEvent = BlocksStored | TransferAborted | PlaintextRead | RowsFilled
+StoreCommand = (
+    RequestUploads
+    | ReserveDiskSpace
+    | WritePlaintext
+    | ReadPlaintext
+    | FillRows
+    | DeleteBlocks
+    | FetchBlocks
+    | SendInventory
+    | CloseLink
+)
+StoreEvent = InventoryReceived | BlocksStored | TransferAborted | PlaintextRead | RowsFilled

@@ -15,6 +15,7 @@ from gpsl.replica.coordinator.environment import Environment
 from gpsl.replica.coordinator.membership.departures import Membership
 from gpsl.replica.coordinator.membership.sample_reports import SampleReports
 from gpsl.replica.coordinator.membership.sessions import Sessions
+from gpsl.replica.coordinator.prefetch.copier import RowCopier
 from gpsl.replica.coordinator.prefetch.intervals import Interval
 from gpsl.replica.coordinator.prefetch.lead import Target, plan_targets
 from gpsl.replica.coordinator.prefetch.store import RowStore, TransferEvent
@@ -44,13 +45,14 @@ class Leader(Protocol):
 
 
 class Prefetcher:
-    def __init__(self, leader: Leader, store: RowStore, weight_bytes: int) -> None:
+    def __init__(self, leader: Leader, store: RowStore, copier: RowCopier, weight_bytes: int) -> None:
         """`weight_bytes` is the size of the client-side weights without their average."""
         self.store = store
+        self.copier = copier
         self._leader = leader
         self._run = run = leader.committed_run
         self._weights = WeightsCache(weight_bytes, leader.environment.read_blob)
-        self._uploads = UploadScheduler(run, store, leader.sessions, leader.environment)
+        self._uploads = UploadScheduler(run, store, copier, leader.sessions, leader.environment)
         self._feeder = WindowFeeder(run, store, self._weights, leader.environment)
         self.final_weights: RowWeights | None = None
         self._targets: dict[int, list[Target]] = {}
@@ -104,6 +106,8 @@ class Prefetcher:
 
     def handle_tick(self) -> None:
         self._due_clients |= self._uploads.take_retrying_clients()
+        for window in self._list_unfilled_windows():  # A peer may have become a source, or ceased to be one.
+            self._due_clients |= window.missing_clients
 
     def handle_transfer_event(self, client: int, event: TransferEvent) -> None:
         """Call this after the store has handled `event`."""
@@ -140,6 +144,7 @@ class Prefetcher:
             if needs_read and client in self._leader.sessions:
                 for run in window.stored_rows.list_runs(client):
                     self.store.discard_blocks(*run)
+                    self.copier.exclude_copies(*run)
             else:
                 self._report_unreadable_rows(window, client)
 
@@ -179,14 +184,16 @@ class Prefetcher:
         self._planned_state, self.final_weights = state, self._weights.load_final_weights(run)
         self._targets = plan_targets(run, store.count_capacity_rows()) if self.final_weights else {}
         self._due_clients.update(self._targets)
-        if store.streams:
-            all_rows = (window.stored_rows for window in pipeline.windows.values()) if pipeline else ()
-            used_weights = [self.final_weights, *(rows.weights for rows in all_rows if rows.has_plan)]
-            store.retain_weights({weights.weights_id for weights in used_weights if weights})
+        all_rows = (window.stored_rows for window in pipeline.windows.values()) if pipeline else ()
+        window_ids = {rows.weights.weights_id for rows in all_rows if rows.has_plan}
+        store.select_weights(self.final_weights.weights_id if self.final_weights else b"", window_ids)
 
     def _request_rows(self, windows: list[Window]) -> None:
         leader, clients, self._due_clients = self._leader, self._due_clients, set()
         for client in sorted(clients) if windows or self._targets else ():
+            for window in windows:
+                for run in window.stored_rows.list_runs(client) if client in window.missing_clients else ():
+                    self.copier.fetch_required_blocks(*run)
             if client in leader.sessions and leader.run.is_present(client) and self._run.is_present(client):
                 for window in windows:
                     if client in (rows := window.stored_rows).missing_clients:

@@ -70,6 +70,8 @@ class RowStore:
         """Of the reserved blocks."""
         self.disk_problem = ""
         """Why new blocks go to memory for now."""
+        self.weights_id = b""
+        """That of the final client-side weights, whose rows are copied between replicas. Empty if unknown."""
         self.prune_count = 0
         """Increases whenever the store has caught up with the committed state."""
         self.loss_count = 0
@@ -85,6 +87,8 @@ class RowStore:
         self._serials = [set(client.serials) for client in state.clients]
         self._pruned_index = self._pruned_step = 0
         self._disk_retry_time = 0.0
+        self._cleared_index = state.applied_index
+        self._withdrawal_indices: dict[int, int] = {}
 
     @property
     def layout(self) -> Layout:
@@ -200,8 +204,15 @@ class RowStore:
             block_format = self.block_format
             self.discard_blocks(stream, start // block_format.row_count, block_format.count_blocks(stop))
         self._void_transfers(streams)
+        self._record_withdrawal([client])
 
-    def retain_weights(self, weights_ids: Collection[bytes]) -> None:
+    def get_withdrawal_index(self, client: int) -> int:
+        """Return a log index after which no entry has withdrawn an uncommitted row of `client`."""
+        return max(self._cleared_index, self._withdrawal_indices.get(client, 0))
+
+    def select_weights(self, weights_id: bytes, other_ids: Collection[bytes] = ()) -> None:
+        """Set `weights_id`, and delete the rows of all weights but those and `other_ids`."""
+        self.weights_id, weights_ids = weights_id, {weights_id, *other_ids}
         self._delete_streams([s for key, s in self.streams.items() if key.weights_id not in weights_ids])
 
     def handle_command(self, command: commands.Command) -> None:
@@ -211,9 +222,13 @@ class RowStore:
             previous, self._serials = self._serials, [set(client.serials) for client in self._state.clients]
             clients = {client for client, serials in enumerate(previous) if serials - self._serials[client]}
             self.loss_count += bool(clients)
+            self._record_withdrawal(clients)
             self._delete_streams([stream for key, stream in self.streams.items() if key.client in clients])
+        elif isinstance(command, commands.ContinueRun):
+            self._cleared_index = self._state.applied_index  # A peer may not know of the run's end yet.
         elif isinstance(command, commands.StartRun) or (run and invalidates_early_rows(run, command)):
             self.loss_count += 1
+            self.weights_id, self._cleared_index = b"", self._state.applied_index
             self._delete_streams(list(self.streams.values()))
             self.disk_problem = ""
         elif self.streams and run and run.is_finished:  # Only the final evaluation may still need rows.
@@ -232,6 +247,7 @@ class RowStore:
                 if byte_count >= PRUNE_FRACTION * (self.disk_bytes + self.memory_bytes):
                     self._prune_streams()
         elif isinstance(command, commands.DepartClients):
+            self._record_withdrawal(departure.client for departure in command.departures)
             self._prune_streams()
 
     def handle_tick(self) -> None:
@@ -252,6 +268,9 @@ class RowStore:
     def send_deletions(self) -> None:
         while self._deletions:
             self._environment.send_to_gateway(*self._deletions.popitem())
+
+    def _record_withdrawal(self, clients: Iterable[int]) -> None:
+        self._withdrawal_indices |= dict.fromkeys(clients, self._state.applied_index)
 
     def _count_capacity_bytes(self) -> int:
         return max(self.max_disk_bytes, self.count_max_memory_bytes())

@@ -32,6 +32,8 @@ class Stream:
     on_disk: IntervalSet = dataclasses.field(default_factory=IntervalSet)
     """The reserved blocks that count against `max_prefetch_bytes`. The others are in memory."""
     has_disk_file: bool = False
+    excluded_copies: dict[bytes, IntervalSet] = dataclasses.field(default_factory=dict)
+    """The blocks that are not fetched from a peer's file, by that file's key."""
 
     def get_range(self, start: int, stop: int) -> BlockRange:
         intervals = self.on_disk.list_intervals(start, stop) if self.has_disk_file else []

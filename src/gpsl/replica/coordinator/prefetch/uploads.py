@@ -18,6 +18,7 @@ from gpsl.ledger.run_state import RunState
 from gpsl.protocol import client_messages as wire
 from gpsl.replica.coordinator.environment import Environment
 from gpsl.replica.coordinator.membership.sessions import Sessions
+from gpsl.replica.coordinator.prefetch.copier import RowCopier
 from gpsl.replica.coordinator.prefetch.lead import Target
 from gpsl.replica.coordinator.prefetch.store import RowStore, Transfer, TransferEvent
 from gpsl.replica.coordinator.prefetch.stored_rows import BlockRun
@@ -55,10 +56,13 @@ class _Session:
 
 
 class UploadScheduler:
-    def __init__(self, run: RunState, store: RowStore, sessions: Sessions, environment: Environment) -> None:
+    def __init__(
+        self, run: RunState, store: RowStore, copier: RowCopier, sessions: Sessions, environment: Environment
+    ) -> None:
         """`run` is the committed state."""
         self._run = run
         self._store = store
+        self._copier = copier
         self._sessions = sessions
         self._environment = environment
         self._states: dict[int, _Session] = defaultdict(_Session)
@@ -130,7 +134,9 @@ class UploadScheduler:
             )
             first_block = max(target.start // block_format.row_count, stream.first_block)
             stop_block = block_format.count_blocks(target.stop)
-            while gaps := stream.reserved.list_gaps(first_block, stop_block):
+            while gaps := stream.reserved.list_gaps(
+                self._copier.skip_copied_blocks(stream, first_block), stop_block
+            ):
                 start, stop = gaps[0]
                 max_blocks = self._count_max_blocks(self._compute_request_bytes(target))
                 min_blocks = min(max_blocks, REFILL_FRACTION * (stop_block - first_block))

@@ -6,6 +6,7 @@ from gpsl.replica.gateway.chain_feed import ChainFeed
 from gpsl.replica.gateway.peer import Peer
 from gpsl.replica.gateway.store.blocks import BlockStorage
 from gpsl.replica.gateway.store.fills import WindowFiller
+from gpsl.replica.gateway.store.peer_links import DialPeer, PeerLinks
 from gpsl.replica.gateway.store.transfer import TransferWriter
 from gpsl.replica.gateway.store.uploads import UploadRelay
 from gpsl.replica.messages import store_messages as local
@@ -20,9 +21,11 @@ class StoreRelay:
         arena: SharedMemory,
         chain: ChainFeed,
         find_session: Callable[[int], Peer | None],
+        dial_peer: DialPeer,
     ) -> None:
         self.uploads = UploadRelay(emit, storage, chain, find_session)
         self.fills = WindowFiller(emit, storage, arena)
+        self.peers = PeerLinks(emit, storage, dial_peer)
         self._emit = emit
         self._storage = storage
 
@@ -39,6 +42,12 @@ class StoreRelay:
                 self._read_plaintext(command)
             case local.DeleteBlocks():
                 self._storage.delete_blocks(command, self._emit)
+            case local.FetchBlocks():
+                self.peers.fetch_blocks(command)
+            case local.SendInventory():
+                self.peers.send_inventory(command)
+            case local.CloseLink():
+                self.peers.close_link(command.replica_id)
             case local.ReserveDiskSpace():
                 self._storage.reserved_disk_bytes = command.byte_count
 
