@@ -16,9 +16,6 @@ from msgspec import Meta
 from gpsl.errors import ConfigurationError, TaskError
 
 SYNTHETIC_TASK = "gpsl.simulation.synthetic:SyntheticTask"
-STORE_DEPARTURE_TIMEOUT_S = 86_400.0
-"""The default `departure_timeout_s` with `max_prefetch_bytes`. The store starts empty, so the first step
-waits for every client, including those that are off for the night."""
 
 PositiveInt = Annotated[int, Meta(ge=1, le=2**53)]
 NonNegativeInt = Annotated[int, Meta(ge=0, le=2**53)]
@@ -292,19 +289,12 @@ def convert_toml(document: dict[str, Any], schema: type[T], overrides: Sequence[
     _remove_overridden_schedule(document.get("training"), parse_overrides(overrides).get("training"))
     for override in overrides:
         _apply_override(document, override)
-    _add_store_timeout(document)
     if "task" in document:
         document["task"] = _encode_task_value(document["task"])
     try:
         return msgspec.convert(document, schema)
     except msgspec.ValidationError as error:
         raise ConfigurationError(f"{source}: {_describe_invalid_value(error, schema)}") from error
-
-
-def _add_store_timeout(document: dict[str, Any]) -> None:
-    training, cluster = document.get("training"), document.get("cluster", {})
-    if isinstance(training, dict) and training.get("max_prefetch_bytes") and isinstance(cluster, dict):
-        document["cluster"] = {"departure_timeout_s": STORE_DEPARTURE_TIMEOUT_S, **cluster}
 
 
 def _describe_invalid_value(error: msgspec.ValidationError, schema: type) -> str:

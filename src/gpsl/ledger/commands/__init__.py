@@ -26,12 +26,6 @@ from gpsl.ledger.commands.control import (
     StartRun,
     StopRun,
 )
-from gpsl.ledger.commands.early_uploads import (
-    VALIDATION_EPOCH,
-    PublishWeights,
-    RecordValidationUploads,
-    ValidationUpload,
-)
 from gpsl.ledger.commands.epochs import (
     Allocation,
     DrawBlock,
@@ -84,7 +78,6 @@ __all__ = [
     "LEDGER_FORMAT_VERSION",
     "TIMEOUT_REASONS",
     "UNKNOWN_ATTEMPT",
-    "VALIDATION_EPOCH",
     "AbandonedRun",
     "AcceptInputs",
     "AcceptLoss",
@@ -110,7 +103,6 @@ __all__ = [
     "OpenEpoch",
     "PauseRun",
     "Predecessor",
-    "PublishWeights",
     "ReadmitClient",
     "Record",
     "RecordActivity",
@@ -123,7 +115,6 @@ __all__ = [
     "RecordPresence",
     "RecordRequest",
     "RecordTimers",
-    "RecordValidationUploads",
     "RecordedInventory",
     "RegisterClients",
     "ReopenEpoch",
@@ -140,7 +131,6 @@ __all__ = [
     "StartRun",
     "StopRun",
     "UnsealWindows",
-    "ValidationUpload",
     "VoidOpening",
     "Withdrawal",
     "add_activities",

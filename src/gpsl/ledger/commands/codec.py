@@ -15,7 +15,6 @@ from gpsl.ledger.commands.control import (
     StartRun,
     StopRun,
 )
-from gpsl.ledger.commands.early_uploads import PublishWeights, RecordValidationUploads
 from gpsl.ledger.commands.epochs import (
     DrawBlock,
     OpenEpoch,
@@ -66,8 +65,6 @@ Command = (
     | StartRun
     | InitializeRun
     | RecordInventory
-    | PublishWeights
-    | RecordValidationUploads
     | RecordHoldings
     | OpenEpoch
     | ReopenEpoch

@@ -10,7 +10,6 @@ from gpsl.ledger.state import ClientEntry
 from gpsl.protocol import client_messages as wire
 from gpsl.protocol.fixed_point import GradientFormat
 from gpsl.protocol.operator_messages import OperatorReply, OperatorRequest, StartRun
-from gpsl.replica.messages.store_messages import StoreCommand, StoreEvent
 from gpsl.replica.messages.window_buffer import WindowSpan
 from gpsl.settings import ClusterSettings, RunSettings
 from gpsl.transport.framing import Message
@@ -300,7 +299,6 @@ GatewayCommand = (
     | ObserveClients
     | ReportTraffic
     | ReplyToOperator
-    | StoreCommand
 )
 SessionEvent = (
     SessionOpened
@@ -324,7 +322,6 @@ GatewayEvent = (
     | BlobUnreadable
     | ChainDamaged
     | FromOperator
-    | StoreEvent
 )
 
 

@@ -1,1 +1,0 @@
-"""The row store's index, and the requests that keep it ahead of training. See docs/prefetch.md."""
