@@ -54,9 +54,8 @@ class TrainingSettings(Table, frozen=True):
     client_training_fraction: Annotated[float, Meta(gt=0, le=1)] | None = None
     max_in_flight_bytes: PositiveInt = 4 * 2**30
     max_prefetch_bytes: NonNegativeInt = 0
-    """The disk space for rows that clients upload ahead, with which training outlasts their outages. Off
-    because stored rows can be inverted to inputs. Set it if the client layers are frozen or finish early,
-    and clients are offline at times. See journal/decisions/row-store.md."""
+    """The disk space for rows that clients upload ahead. Only `gpsl plan` accepts a value above 0, because
+    replicas have no row store yet. See journal/decisions/row-store-reverted.md."""
     activation_dtype: Literal["float32", "float16", "bfloat16", "qint8", "qint4"] = "float32"
     gradient_dtype: Literal["float32", "bfloat16", "qint8", "qint4"] | None = None
     mixed_precision: bool = False
