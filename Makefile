@@ -1,8 +1,8 @@
 PYTHON ?= python3
 BIN := .venv/bin
 BUILD_INPUTS := pyproject.toml $(wildcard src/gpsl/model/*.c src/gpsl/replica/trainer/cpu/*.[ch])
-# One test worker for every two cores, and at least three: an end-to-end test starts about ten processes, which mostly wait.
-WORKERS ?= $(shell $(PYTHON) -c "import os; print(max(3, min(13, len(os.sched_getaffinity(0)) // 2)))")
+# One test worker for every three cores, and at least three: an end-to-end test starts about ten processes, which mostly wait.
+WORKERS ?= $(shell $(PYTHON) -c "import os; print(max(3, min(12, len(os.sched_getaffinity(0)) // 3)))")
 
 .PHONY: install install-xray demo bytecode test test-slow test-all test-xray lint
 
