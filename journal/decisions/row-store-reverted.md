@@ -6,8 +6,8 @@ The store (b3da6585) gave bit-identical weights for 900 clients in three shifts,
 
 - Three slow tests whose client layers finish early or train again ended with an unverified audit: "records are missing or incomplete".
   They are `test_faults_at_every_change_of_the_schedule_leave_the_weights_identical`, `test_client_layers_that_had_finished_train_again` and
-  `test_finished_client_layers_train_in_a_share_of_the_steps_that_a_client_adds`. The cause is unknown. One guess is the match of weights
-  versions in `UploadDecoder.decode_records`. Rows from a wrong weights version would look the same, so that must be excluded first.
+  `test_finished_client_layers_train_in_a_share_of_the_steps_that_a_client_adds`. In the first, the last client-side update changed no weight,
+  so the store reused the rows of the earlier version, which the audit did not accept. `audit.patch` fixes that, except with `ema_decay`.
 - A deleted file no longer withdrew its uploaded sample, and `gpsl audit --sample-id` missed uploaded samples.
 - Without the rule that skips void slots, a frozen run trained 23 steps/s after a large client was dropped.
 - Five slow tests failed because `read_run` reads a generator of entries twice. It needs `entries = list(entries)`.
@@ -25,4 +25,4 @@ The store (b3da6585) gave bit-identical weights for 900 clients in three shifts,
 1. Revert e6def975, and delete the refusal in `Operator.call_leader` with its notes in the plan and the manual. The source is then that of
    82fce6a8, with the skipped slots, stored validation rows and the copy to a follower.
 2. Apply the patches in `experiments/row_store`, and delete them. `rechecks.patch` predates the copy to a follower.
-3. Fix the audit's failure.
+3. Fix the audit with `ema_decay`, and run those three tests. The patch has not run them with the store.
