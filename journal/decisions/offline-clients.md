@@ -1,7 +1,5 @@
 # No moment needs every client
 
-This code is [reverted](row-store-reverted.md) at present.
-
 ## Problem
 
 Stored rows alone do not let a run outlast its clinics' nights. Five things still needed a client at a particular moment:

@@ -1,7 +1,5 @@
 # The row store
 
-This code is [reverted](row-store-reverted.md) at present.
-
 ## Problem
 
 A uniform batch needs each client's rows in their turn, and the open windows held all the lead there was. The targets were

@@ -16,6 +16,9 @@ from msgspec import Meta
 from gpsl.errors import ConfigurationError, TaskError
 
 SYNTHETIC_TASK = "gpsl.simulation.synthetic:SyntheticTask"
+STORE_DEPARTURE_TIMEOUT_S = 86_400.0
+"""The default `departure_timeout_s` with `max_prefetch_bytes`. The store starts empty, so the first step
+waits for every client, including those that are off for the night."""
 
 PositiveInt = Annotated[int, Meta(ge=1, le=2**53)]
 NonNegativeInt = Annotated[int, Meta(ge=0, le=2**53)]
@@ -54,8 +57,9 @@ class TrainingSettings(Table, frozen=True):
     client_training_fraction: Annotated[float, Meta(gt=0, le=1)] | None = None
     max_in_flight_bytes: PositiveInt = 4 * 2**30
     max_prefetch_bytes: NonNegativeInt = 0
-    """The disk space for rows that clients upload ahead. Only `gpsl plan` accepts a value above 0, because
-    replicas have no row store yet. See journal/decisions/row-store-reverted.md."""
+    """The disk space for rows that clients upload ahead, with which training outlasts their outages. Off
+    because stored rows can be inverted to inputs. Set it if the client layers are frozen or finish early,
+    and clients are offline at times. See journal/decisions/row-store.md."""
     activation_dtype: Literal["float32", "float16", "bfloat16", "qint8", "qint4"] = "float32"
     gradient_dtype: Literal["float32", "bfloat16", "qint8", "qint4"] | None = None
     mixed_precision: bool = False
@@ -288,12 +292,19 @@ def convert_toml(document: dict[str, Any], schema: type[T], overrides: Sequence[
     _remove_overridden_schedule(document.get("training"), parse_overrides(overrides).get("training"))
     for override in overrides:
         _apply_override(document, override)
+    _add_store_timeout(document)
     if "task" in document:
         document["task"] = _encode_task_value(document["task"])
     try:
         return msgspec.convert(document, schema)
     except msgspec.ValidationError as error:
         raise ConfigurationError(f"{source}: {_describe_invalid_value(error, schema)}") from error
+
+
+def _add_store_timeout(document: dict[str, Any]) -> None:
+    training, cluster = document.get("training"), document.get("cluster", {})
+    if isinstance(training, dict) and training.get("max_prefetch_bytes") and isinstance(cluster, dict):
+        document["cluster"] = {"departure_timeout_s": STORE_DEPARTURE_TIMEOUT_S, **cluster}
 
 
 def _describe_invalid_value(error: msgspec.ValidationError, schema: type) -> str:

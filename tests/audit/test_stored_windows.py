@@ -137,6 +137,16 @@ def test_repeated_upload_with_later_weights_passes(tmp_path):
     assert run.audit(tmp_path).passed
 
 
+def test_upload_before_an_update_that_changes_no_weight_passes(tmp_path, monkeypatch):
+    def merge_versions(*values):
+        return compute_digest(FINAL_VERSION) if values == (FINAL_VERSION - 1,) else compute_digest(*values)
+
+    monkeypatch.setattr("tests.audit.recorded_run.compute_digest", merge_versions)
+    run = build_run()
+    run.uploads[0][20] = replace(run.uploads[0][20], weights_version=FINAL_VERSION - 1)
+    assert run.audit(tmp_path).passed
+
+
 def test_ranks_that_are_sorted_by_class_break_p5(tmp_path):
     run = build_run(sample_counts=[20_000, 3_000])
     for record in run.uploads[0]:

@@ -76,6 +76,7 @@ def add_rows(samples, client, record):
 
 def read_run(entries, records_directory, run_id, weights):
     """Join the ledger's commits with the clients' records. Assert P1, and that no epoch repeats a sample."""
+    entries = list(entries)  # They are read twice.
     ledger = [commands.decode_record(entry.payload).command for entry in entries if entry.payload]
     start = next(i for i, c in enumerate(ledger) if isinstance(c, commands.StartRun) and c.run_id == run_id)
     result = RunResult(weights, NO_ROWS, ledger[start:])

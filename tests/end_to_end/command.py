@@ -106,5 +106,5 @@ class Simulation:
         summary = json.loads((directory / "summary.json").read_text())
         assert summary["audit_passed"]
         weights = safetensors.torch.load_file(directory / "model.safetensors")
-        entries, run_id = read_ledger(directory / "ledger"), bytes.fromhex(summary["run_id"])
+        entries, run_id = list(read_ledger(directory / "ledger")), bytes.fromhex(summary["run_id"])
         return summary, read_run(entries, directory / "records", run_id, weights)

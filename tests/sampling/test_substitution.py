@@ -175,6 +175,7 @@ def enumerate_two_returns(monkeypatch, max_return_fraction, planned_step_counts,
             epoch.schedule.remove_client(client, hole_rows, is_deferred=True)
         for client, step_count in enumerate(planned_step_counts):
             run.list_planned_steps = list(range(step_count + 1)).copy
+            run.planned_windows = [SimpleNamespace(trains_client=True)] * step_count
             command = readmission.plan_keeping_return(run, client, None)
             command = command or readmission.plan_reselecting_return(run, client, None)
             offsets, holes = (

@@ -18,6 +18,12 @@ def run_coordinator(
     state_dir: Annotated[
         Path | None, typer.Option(metavar="DIR", help="Holds the log and the model states.")
     ] = None,
+    prefetch_dir: Annotated[
+        Path | None,
+        typer.Option(
+            metavar="DIR", help="Holds the rows that clients upload ahead. Default: in --state-dir."
+        ),
+    ] = None,
     device: Annotated[str, typer.Option(help="The trainer's PyTorch device.")] = "cpu",
     listen_host: Annotated[
         str, typer.Option(help="The host of both listening ports; :: is every IPv6 and IPv4 address.")
@@ -61,6 +67,7 @@ def run_coordinator(
     raise_descriptor_limit()
     config = ReplicaConfig(str(bundle), str(state_dir), device, listen_host, gateways, metrics_address)
     config.uses_local_task = uses_local_task
+    config.prefetch_directory = str(prefetch_dir) if prefetch_dir else None
     run_event_loop(serve_replica(config))
 
 

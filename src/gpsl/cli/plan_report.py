@@ -113,7 +113,6 @@ def _format_recipes(plan: Plan) -> list[str]:
         for recipe in plan.recipes
     ]
     note = (
-        "Prefetch is only modelled: this release refuses a run with max_prefetch_bytes. "
         "With a store of any size, the trainer, the links and the clients' absences bound the frozen run at "
         f"{format_duration(plan.prefetch_bound_s)}. Stored rows can be inverted to inputs."
     )

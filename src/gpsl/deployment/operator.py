@@ -146,8 +146,6 @@ class Operator:
             await _cancel_calls(calls)
 
     async def call_leader(self, request: api.OperatorRequest, reply_type: type[R]) -> R:
-        if isinstance(request, api.StartRun) and request.settings.training.max_prefetch_bytes:
-            raise GpslError("training.max_prefetch_bytes must be 0: replicas cannot store rows yet")
         deadline = asyncio.get_running_loop().time() + self.timeout_s
         hint = ""
         is_sent = False

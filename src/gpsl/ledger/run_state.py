@@ -11,10 +11,10 @@ from gpsl.ledger import commands
 from gpsl.ledger.early_stopping import EarlyStopping
 from gpsl.ledger.epoch import Epoch
 from gpsl.ledger.epoch_loss import EpochLoss
+from gpsl.ledger.layout import Layout
 from gpsl.sampling.draws import SLOT_DTYPE
 from gpsl.sampling.permutation import INDEX_DTYPE
 from gpsl.sampling.schedule import EpochCounts, Selection, rank_occurrences
-from gpsl.sampling.substitution import MAX_ROUNDS
 from gpsl.schedule.windows import PlannedWindow
 from gpsl.settings import RateChange, RunSettings, WindowSchedule
 
@@ -117,6 +117,11 @@ class RunState(msgspec.Struct):
     """One more than the last window of any `SkipBackward`, until a `RestoreBackward`."""
     inventories: dict[int, list[commands.RecordedInventory]] = {}
     """By client, for consecutive epochs from `next_epoch_index` on."""
+    publication: commands.PublishWeights | None = None
+    validation_uploads: dict[int, list[commands.ValidationUpload]] = {}
+    """By client, oldest first."""
+    validation_row_count: int = 0
+    """Their total size, in rows of the training layout."""
 
     @property
     def first_unsealed_window(self) -> int:
@@ -199,6 +204,19 @@ class RunState(msgspec.Struct):
             return self.settings.training.max_prefetch_bytes > 0
         return not (self.planned_windows[0].trains_client or self.is_epoch_provisional)
 
+    @property
+    def row_layout(self) -> Layout | None:
+        """The layout of the stored rows. It is provisional before the run is initialized."""
+        command = self.initialization or self.publication
+        return command.layout if command else None
+
+    def estimate_pool_size(self) -> int:
+        """Count the samples of a later epoch. A client that has not reported yet counts as an average one."""
+        pool_size = sum(self.holdings.values())
+        if self.publication and self.holdings and not self.initialization:
+            pool_size = max(pool_size, pool_size * self.publication.client_count // len(self.holdings))
+        return max(pool_size, 1)
+
     def get_inventory(self, client: int, epoch: int) -> commands.RecordedInventory | None:
         return next(
             (item for item in self.inventories.get(client, ()) if item.allocation.epoch == epoch), None
@@ -206,7 +224,7 @@ class RunState(msgspec.Struct):
 
     def list_future_allocations(self, client: int) -> list[commands.Allocation]:
         """Return the allocations, without heads, of the later epochs whose rows `client` may upload."""
-        layout = self.initialization.layout if self.initialization else None
+        layout = self.row_layout
         inventories = itertools.takewhile(
             lambda item: layout is not None and item.layout == layout, self.inventories.get(client, ())
         )
@@ -279,10 +297,23 @@ class RunState(msgspec.Struct):
         assert 0 <= self.window_count - version < len(self.weights_digests), f"version {version} is not held"
         return self.weights_digests[version - self.window_count - 1]
 
-    def select_boundary_samples(self, max_rounds: int | None = MAX_ROUNDS) -> Selection:
+    def select_next_samples(
+        self, row_count: int, commit: commands.CommitWindow | None = None
+    ) -> Selection | None:
+        """Return the epoch's next rows, by the rules of `commit` or else of the first planned window."""
+        assert self.epoch
+        if commit:
+            return self.epoch.schedule.select_samples(
+                row_count, None, commit.max_substitute_rounds, commit.skips_void_slots
+            )
+        return self.epoch.schedule.select_samples(
+            row_count, skips_void_slots=not self.planned_windows[0].trains_client
+        )
+
+    def select_boundary_samples(self, commit: commands.CommitWindow | None = None) -> Selection:
         """Return the current epoch's tail followed by the pending epoch's head."""
         assert self.epoch and self.opening
-        tail = self.epoch.schedule.select_samples(self.get_remaining_samples(), max_rounds=max_rounds)
+        tail = self.select_next_samples(self.get_remaining_samples(), commit)
         assert tail, "an epoch opens only after the previous tail is drawn"
         head = np.frombuffer(self.opening.head_slots, SLOT_DTYPE)
         positions = np.concatenate([tail.positions, rank_occurrences(head).astype(INDEX_DTYPE)])

@@ -135,6 +135,8 @@ class ClusterState(msgspec.Struct):
             # Earlier releases counted a run that had lost its pool as finished.
             assert previous.is_finished or previous.get_remaining_samples() == 0
             self.past_runs.append(summarize_run(previous))
+            if previous.publication and not previous.initialization:
+                return Effects((previous.publication.weights_digest,))
             had_trial = previous.initialization and previous.initialization.pipeline.trial
             return Effects(previous.list_initial_blobs() if had_trial else ())
         assert previous.initialization and previous.initialization.pipeline.trial and not previous.is_finished

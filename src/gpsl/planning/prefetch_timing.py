@@ -13,13 +13,11 @@ from gpsl.planning.blocked_periods import BlockedPeriods, disable_stalls
 from gpsl.planning.client_timing import Floats
 from gpsl.planning.outages import Removal, count_dropped_samples
 from gpsl.planning.timing import Costs, SharedMachine, Timing, estimate_timing
+from gpsl.replica.coordinator.prefetch.store import MAX_OPEN_WINDOWS
 from gpsl.schedule.windows import WindowPlan
 from gpsl.simulation.population import build_population
 from gpsl.simulation.stalls import LinkProfile, build_link_profiles
 from gpsl.simulation.workload import Workload
-
-MAX_OPEN_WINDOWS = 3
-"""While clients upload ahead, one window trains, one is ready and one is being filled."""
 
 MIN_SLICE_COUNT = 256
 SLICES_PER_LEAD = 16

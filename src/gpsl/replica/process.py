@@ -10,12 +10,13 @@ import errno
 import functools
 import gc
 import logging
+import os
 import signal
 import socket
 import time
 from collections import deque
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -30,6 +31,7 @@ from gpsl.deployment.bundle import load_bundle
 from gpsl.errors import GpslError
 from gpsl.ledger.replica_files import ReplicaFiles
 from gpsl.ledger.state import ClusterState
+from gpsl.memory_files import create_memory_file
 from gpsl.processes import EXIT_HANDLER_TIMEOUT_S, Child, count_usable_cores, read_cpu_time, start_child
 from gpsl.replica.bundle_certificates import load_certificate_tracker
 from gpsl.replica.chain_writer import ChainWriter
@@ -54,6 +56,7 @@ from gpsl.replica.messages.trainer_messages import (
 )
 from gpsl.storage.blobs import BLOB_DIRECTORY, read_blob
 from gpsl.storage.files import create_directory, lock_directory
+from gpsl.storage.sparse_files import DiskFiles
 from gpsl.transport.arena import Arena
 from gpsl.transport.connection import Connection, attach_local_socket
 from gpsl.transport.listening import ALL_ADDRESSES, open_listeners
@@ -61,6 +64,7 @@ from gpsl.transport.shared_buffer import BufferChannel
 
 logger = logging.getLogger(__name__)
 
+PREFETCH_DIRECTORY = "prefetch"
 SNAPSHOT_INTERVAL_S = 5.0
 TRAINER_EXIT_TIMEOUT_S = EXIT_HANDLER_TIMEOUT_S + 1
 
@@ -78,6 +82,8 @@ class ReplicaConfig(msgspec.Struct):
     addresses: list[ReplicaAddress] | None = None
     """A simulation's replacement for those in the bundle."""
     uses_local_task: bool = False
+    prefetch_directory: str | None = None
+    """None: `PREFETCH_DIRECTORY` in the state directory."""
 
 
 async def serve_replica(config: ReplicaConfig, parent_socket: socket.socket | None = None) -> None:
@@ -114,6 +120,9 @@ class _ReplicaProcess:
         self.free_arena_pages = self._arena.free_pages
         self._children: dict[str, tuple[Child, Connection]] = {}
         self._buffer_channels: dict[str, BufferChannel] = {}
+        self._prefetch_directory = _open_prefetch_directory(config, stack)
+        self._row_descriptor = create_memory_file("gpsl-rows")
+        stack.callback(os.close, self._row_descriptor)
         stack.callback(self._kill_children)
         self.bundle_replicas = (
             ReplicaSet.from_addresses(config.addresses) if config.addresses else self._bundle.replicas
@@ -265,13 +274,18 @@ class _ReplicaProcess:
                 listeners = open_listeners(config.listen_host, self._address.client_port, reuses_port=True)
                 descriptors = [stack.enter_context(listener).fileno() for listener in listeners]
                 gateway_config = GatewayConfig(
-                    descriptors, config.bundle_directory, config.state_directory, arena
+                    descriptors,
+                    config.bundle_directory,
+                    config.state_directory,
+                    arena,
+                    str(self._prefetch_directory),
+                    self._row_descriptor,
                 )
                 connection = self._start_child(
                     f"gateway-{index}",
                     "gpsl.replica.gateway.process:serve_gateway",
                     gateway_config,
-                    [*descriptors, arena],
+                    [*descriptors, arena, self._row_descriptor],
                     GatewayEvents,
                     functools.partial(self._handle_gateway_events, index),
                 )
@@ -367,6 +381,27 @@ class _ReplicaProcess:
     def _end(self, exited_child: Child | None) -> None:
         if not self._ended.done():
             self._ended.set_result(exited_child)
+
+
+def _open_prefetch_directory(config: ReplicaConfig, stack: ExitStack) -> Path:
+    """Delete its rows now and at the exit: their keys exist only in the processes that stored them."""
+    state_directory = Path(config.state_directory)
+    directory = Path(config.prefetch_directory or state_directory / PREFETCH_DIRECTORY).absolute()
+    if config.prefetch_directory:
+        try:
+            create_directory(directory, 0o700)
+            if not directory.samefile(state_directory):
+                stack.enter_context(lock_directory(directory))
+        except OSError as error:
+            raise GpslError(f"cannot use --prefetch-dir {directory}: {error.strerror}") from error
+
+    def delete_rows() -> None:
+        with suppress(OSError):  # The store then reports the disk's problem, and uses memory.
+            DiskFiles(directory).delete_all_files()
+
+    delete_rows()
+    stack.callback(delete_rows)
+    return directory
 
 
 async def _attach_children(children: list[tuple[Child, Connection]]) -> None:

@@ -7,6 +7,7 @@ Rules:
 - A slot is void if its client is absent, or its sample is unreadable or has been a substitute.
 - A void slot is a hole if its window was planned before it became void, so that no other row moves. Otherwise
   it is skipped. That of an unreadable sample is always a hole, because timing decides when it is found.
+- A window without a backward phase skips every void slot: a substitute might belong to an offline client.
 - A hole gets a substitute: a uniform draw from the usable samples after its window.
 """
 
@@ -166,13 +167,17 @@ class EpochSchedule:
         )
 
     def select_samples(
-        self, sample_count: int, cursor: Cursor | None = None, max_rounds: int | None = MAX_ROUNDS
+        self,
+        sample_count: int,
+        cursor: Cursor | None = None,
+        max_rounds: int | None = MAX_ROUNDS,
+        skips_void_slots: bool = False,
     ) -> Selection | None:
         """Return the window of `sample_count` rows after `cursor`, or None if too few slots are drawn."""
         cursor = cursor or self.cursor
         if sample_count == 0:
             return Selection(self.sequence.drawn[:0], np.empty(0, INDEX_DTYPE), cursor)
-        if (rows := self._scan_slots(sample_count, cursor)) is None:
+        if (rows := self._scan_slots(sample_count, cursor, skips_void_slots)) is None:
             return None
         if rows.is_hole.any():
             return self._fill_holes(rows, int(cursor.used_counts.sum()), max_rounds)
@@ -193,6 +198,10 @@ class EpochSchedule:
         keys = np.unique(encode_sample_keys(client, np.array(positions, np.int64)))
         self.unreadable_counts[client] += np.count_nonzero(~find_keys(self.void_keys, keys))
         self._add_void_keys(keys, _ALL_ROWS if is_substituted else 0)
+
+    def is_unreadable(self, client: int, position: int) -> bool:
+        """Return whether `drop_samples` has recorded the sample, whose slot no commit may have passed."""
+        return (client << 32 | position) in self.void_keys[self.void_planned_rows == _ALL_ROWS]
 
     def remove_client(self, client: int, planned_rows: int = 0, is_deferred: bool = False) -> None:
         if is_deferred:
@@ -283,13 +292,16 @@ class EpochSchedule:
         is_ahead = _find_keys_ahead(keys, self.positions)
         self.void_keys, self.void_planned_rows = keys[is_ahead], all_planned_rows[indices[is_ahead]]
 
-    def _scan_slots(self, row_count: int, cursor: Cursor) -> _Rows | None:
+    def _scan_slots(self, row_count: int, cursor: Cursor, skips_void_slots: bool = False) -> _Rows | None:
         """The last element of each extended array stands for `VACANT_SLOT`."""
-        client_count, first_row = len(self.positions), cursor.used_counts.sum()
+        client_count = len(self.positions)
+        first_row = _ALL_ROWS if skips_void_slots else cursor.used_counts.sum()
         is_active = np.append(self.is_active, False)
         has_rows = is_active | np.append(first_row < self.planned_rows, True)
         first_positions = np.append(cursor.positions + cursor.skipped_counts, 0)
         skipped_keys = self.void_keys[self.void_planned_rows <= first_row]
+        if skips_void_slots and len(cursor.substitute_keys):
+            skipped_keys = _merge_keys(skipped_keys, cursor.substitute_keys)
         drawn = self.sequence.drawn[cursor.slot_offset - self.sequence.consumed_count :]
         scan_length = row_count + (row_count // 8 if len(skipped_keys) or not has_rows.all() else 0)
         while True:

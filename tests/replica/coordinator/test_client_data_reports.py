@@ -42,7 +42,7 @@ def build_layout(activation_shape=(4, 8), label_dtype="float64"):
 @pytest.mark.parametrize("layout", [build_layout((8, 4)), build_layout(label_dtype="int64")])
 def test_reply_with_the_right_size_and_another_layout_is_refused(layout):
     rows = memoryview(bytes(128)), memoryview(bytes(8))
-    window, evaluation = Mock(shape=Mock(layout=build_layout())), Mock(_max_rows=1)
+    window, evaluation = Mock(shape=Mock(layout=build_layout())), Mock()
     with pytest.raises(InvalidReplyError, match="expected activations"):
         GatewayWindow.write_last_rows(
             window, Mock(first_row=0), wire.ForwardReply(Mock(), *rows, layout=layout)
@@ -50,7 +50,11 @@ def test_reply_with_the_right_size_and_another_layout_is_refused(layout):
 
     def check_reply(total_rows, layout):
         return Evaluation._check_reply(
-            evaluation, wire.ValidationReply(1, 0, total_rows, *rows, "", layout), build_layout(), 1
+            evaluation,
+            wire.ValidationReply(1, 0, total_rows, *rows, "", layout),
+            build_layout(),
+            1,
+            max_rows=1,
         )
 
     assert str(layout) in check_reply(1, layout) and check_reply(1, build_layout()) == ""
@@ -60,7 +64,7 @@ def test_reply_with_the_right_size_and_another_layout_is_refused(layout):
 def build_allocations(*inventories):
     run = RunState(bytes(16), RunSettings(), 0, None, None, chain_hash=b"")
     inventory_round = Mock(inventories=dict(enumerate(inventories)), _run=run, _epoch=0, _tail_count=0)
-    inventory_round._compute_limit.return_value = 100.0
+    inventory_round.compute_limits.return_value = 100.0, 100.0
     return InventoryRound.build_opening(inventory_round, len(inventories)).allocations
 
 

@@ -3,7 +3,7 @@ import torch
 
 from gpsl.ledger.layout import RowType
 from gpsl.model.tensors import encode_rows
-from gpsl.replica.gateway.windows import InvalidReplyError, _check_rows
+from gpsl.replica.gateway.windows import InvalidReplyError, check_rows
 
 
 @pytest.mark.parametrize(
@@ -15,4 +15,4 @@ from gpsl.replica.gateway.windows import InvalidReplyError, _check_rows
 )
 def test_advice_for_infinite_activations_depends_on_their_type(dtype, value, advice):
     with pytest.raises(InvalidReplyError, match=advice):
-        _check_rows("activations", encode_rows(torch.tensor([[value]]), dtype), 1, RowType(dtype, (1,)))
+        check_rows("activations", encode_rows(torch.tensor([[value]]), dtype), 1, RowType(dtype, (1,)))

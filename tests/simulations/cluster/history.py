@@ -292,7 +292,9 @@ class History:
         )
 
     def _check_weights(self, run_id, version, weights):
-        run = self._get_committed_run(run_id, version)
+        self.check_new_entries()
+        is_published = version == 0 and run_id in self.runs and self.runs[run_id].has_published_weights
+        run = self.runs[run_id] if is_published else self._get_committed_run(run_id, version)
         require(
             model.decode_values(weights) == run.reference.states[version][:1],
             f"P3: the weights sent as version {version} are not the committed ones",

@@ -116,10 +116,10 @@ class ReferenceEpoch:
         if not self.is_absent(client):
             self._planned_rows[client] = len(self.used_samples) + planned_row_count
 
-    def take_samples(self, sample_count, planned_row_count=0):
+    def take_samples(self, sample_count, planned_row_count=0, skips_void_slots=False):
         """Without `planned_row_count`, they are a part of a boundary step, which has no substitutes."""
         first_row, clients = len(self.used_samples), self._list_eligible_clients()
-        slot_count, slots = self._scan_slots([sample_count])
+        slot_count, slots = self._scan_slots([sample_count], [skips_void_slots])
         for client in self.slots[:slot_count]:
             if client is not None:
                 (self.skipped_counts if self.is_absent(client) else self._positions)[client] += 1
@@ -196,7 +196,7 @@ class ReferenceEpoch:
         self.skipped_counts[client] = 0
         return len(samples)
 
-    def readmit_client(self, client, step, planned_row_counts, scenario):
+    def readmit_client(self, client, step, planned_row_counts, skipping_windows, scenario):
         """Return whether all planned windows keep their samples."""
         kept_rows = max(self._kept_rows.values())
         if self.skipped_counts[client] == 0 and kept_rows <= self._planned_rows[client]:
@@ -206,11 +206,12 @@ class ReferenceEpoch:
         while kept_row_counts and sum(kept_row_counts) > kept_count:
             kept_row_counts.pop()
         for window_row_counts in [
-            *[planned_row_counts] * self._may_keep_rows(sum(planned_row_counts), scenario),
+            *[planned_row_counts]
+            * (not any(skipping_windows) and self._may_keep_rows(sum(planned_row_counts), scenario)),
             kept_row_counts,
             *[[]] * (client in self.deferral_steps),
         ]:
-            slot_count, slots = self._scan_slots(window_row_counts)
+            slot_count, slots = self._scan_slots(window_row_counts, skipping_windows)
             planned, later = self.slots[:slot_count], self.slots[slot_count:]
             missed_count = self.skipped_counts[client] + planned.count(client)
             if missed_count <= scenario.max_return_fraction * len(later):
@@ -242,11 +243,11 @@ class ReferenceEpoch:
         row = len(self.used_samples)
         return [c for c in self.orders if not self.is_absent(c) and row >= self._planned_rows.get(c, 0)]
 
-    def _scan_slots(self, window_row_counts):
+    def _scan_slots(self, window_row_counts, skipping_windows):
         """Return how many slots the next windows consume, and the index and the sample of each row's slot."""
         positions = {client: self._positions[client] + self.skipped_counts[client] for client in self.orders}
         index, rows = 0, []
-        for row_count in window_row_counts:
+        for row_count, skips_void_slots in zip(window_row_counts, skipping_windows, strict=False):
             first_row, stop = len(self.used_samples) + len(rows), len(rows) + row_count
             while len(rows) < stop:
                 if (client := self.slots[index]) is None:
@@ -255,7 +256,8 @@ class ReferenceEpoch:
                     sample = Sample(self.index, client, self.orders[client][positions[client]])
                     positions[client] += 1
                     causes = [sample, client] if self.is_absent(client) else [sample]
-                    if all(first_row < self._planned_rows.get(cause, math.inf) for cause in causes):
+                    limits = [self._planned_rows[cause] for cause in causes if cause in self._planned_rows]
+                    if all(first_row < limit and not skips_void_slots for limit in limits):
                         rows.append((index, sample))
                 index += 1
         return index, rows
@@ -286,6 +288,10 @@ class ReferenceModel:
         if training.window_ramp_steps:
             step_count = min(step_count, 1 + self.step_count // training.window_ramp_steps)
         return min(step_count, training.max_steps - self.step_count) if training.max_steps else step_count
+
+    def list_skipping_windows(self):
+        """Return whether each planned window skips its void slots."""
+        return [not schedule.trains_client for schedule, _ in self._plan[len(self.states) - 1 :]]
 
     def list_planned_steps(self):
         steps, ramp_steps = [self.step_count], self._training.window_ramp_steps

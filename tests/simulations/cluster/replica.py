@@ -16,13 +16,18 @@ from gpsl.replica.coordinator.membership.certificates import CertificateTracker
 from gpsl.replica.gateway.core import Gateway
 from gpsl.replica.gateway.history_queue import Timers
 from gpsl.replica.gateway.pacing import Pacer
+from gpsl.replica.gateway.store.blocks import BlockStorage
 from gpsl.replica.messages import gateway_messages as local
+from gpsl.replica.messages import store_messages
+from gpsl.replica.messages.copy_messages import COPY_REPLY_DECODER, CopyRequest
 from gpsl.replica.messages.trainer_messages import EndEvaluation, TrainerHeartbeat
 from gpsl.replica.trainer.process import HEARTBEAT_INTERVAL_S
 from gpsl.storage.files import StorageError
 from gpsl.transport.shared_buffer import build_blob
+from gpsl.transport.tls import Identity
 from tests.ledger.chains import MemoryChain
 from tests.simulations.cluster.keys import encode_certificate
+from tests.simulations.cluster.row_files import SimulatedFiles
 from tests.simulations.cluster.trainer import HashTrainer
 from tests.simulations.cluster.transport import (
     MemoryArena,
@@ -39,6 +44,7 @@ SNAPSHOT_PROBABILITY = 0.1
 _command_decoder = msgspec.msgpack.Decoder(local.GatewayCommand)
 _event_decoder = msgspec.msgpack.Decoder(local.GatewayEvent)
 _DECODERS = {
+    "replica": (COPY_REPLY_DECODER, msgspec.msgpack.Decoder(CopyRequest)),
     "client": (msgspec.msgpack.Decoder(wire.GatewayMessage), msgspec.msgpack.Decoder(wire.ClientMessage)),
     "operator": (msgspec.msgpack.Decoder(api.ToOperator), msgspec.msgpack.Decoder(api.FromOperator)),
 }
@@ -87,6 +93,8 @@ class GatewayProcess:
         self.commands = Stream(cluster, self.process, cluster.random.choice(max_delays))
         self.events = Stream(cluster, replica.process.coordinator, cluster.random.choice(max_delays))
         pacer = Pacer(replica.get_time, self.process.schedule) if replica.is_paced else None
+        self.disk_jobs = Stream(cluster, self.process, 0.02)
+        storage = BlockStorage(replica.row_memory, self._submit_disk_job)
         self.gateway = Gateway(
             self._emit_event,
             replica.open_chain,
@@ -94,8 +102,11 @@ class GatewayProcess:
             pacer,
             read_blob_range=replica.read_blob_range,
             timers=Timers(replica.get_time, self.process.schedule),
+            storage=storage,
+            dial_peer=self._dial_peer,
         )
         self._replica = replica
+        self._cluster = cluster
         self._index = index
         self._timer_interval = None
         self._timer_generation = 0
@@ -111,6 +122,23 @@ class GatewayProcess:
         )
         endpoint.on_message = lambda message: self.gateway.handle_peer_message(peer, collect_weights(message))
         endpoint.on_close = lambda: self.gateway.remove_peer(peer)
+
+    def _dial_peer(self, replica_id, _, link):
+        def connect_link():
+            own_id, process = self._replica.process.replica_id, self._cluster.nodes[replica_id].process
+            if process is None or (own_id, replica_id) in self._cluster.network.blocked_links:
+                link.handle_close()
+                return
+            endpoint = process.application.open_connection(
+                Identity("replica", str(own_id), 1), self.process, 0.02
+            )
+            endpoint.on_message, endpoint.on_close = link.handle_reply, link.handle_close
+            link.handle_open(endpoint)
+
+        self.process.schedule(0.01, connect_link)
+
+    def _submit_disk_job(self, job, on_result):
+        self.disk_jobs.send(lambda: on_result(job(self._replica.row_disk)))
 
     def _emit_event(self, event):
         self.events.send(self._replica.handle_gateway_event, self._index, copy_message(event, _event_decoder))
@@ -136,6 +164,7 @@ class ReplicaApplication:
         self.process = process
         self.read_blob = process.read_blob
         self.arena = MemoryArena()
+        self.row_memory, self.row_disk = SimulatedFiles(), SimulatedFiles()
         self.free_arena_pages = self.arena.free_pages
         self.bundle_replicas = process.node.bundle_replicas
         self.is_paced = simulation.scenario.is_paced
@@ -186,6 +215,10 @@ class ReplicaApplication:
         self.consensus_outputs.send(self._handle_consensus_output, output)
 
     def handle_gateway_event(self, gateway, event):
+        if isinstance(event, store_messages.RowsFilled):
+            self._simulation.coverage["store: damaged fills"] += bool(event.damaged_sources)
+        elif isinstance(event, store_messages.BlocksStored):
+            self._simulation.coverage["store: failed disk writes"] += bool(event.disk_error)
         self.coordinator.handle_gateway_events(gateway, [event])
         self._schedule_advance()
 
@@ -209,6 +242,8 @@ class ReplicaApplication:
 
     def send_to_gateway(self, gateway, command):
         receiver = self.gateways[gateway]
+        if isinstance(command, store_messages.FetchBlocks):
+            self._simulation.coverage[f"store: copies to a {self.coordinator.consensus_status.role}"] += 1
         receiver.commands.send(receiver.handle_command, copy_message(command, _command_decoder))
 
     def read_blob_range(self, digest, offset, byte_count):

@@ -62,7 +62,7 @@ class RunChecker:
         self._scenario = scenario
         self._coverage = coverage
         self._pause_step = start.pause_step
-        self.is_stopped = False
+        self.is_stopped = self.has_published_weights = False
         self._extended_total_steps = None
         self.used_samples = {}
         """A dict, to keep the order of use."""
@@ -123,6 +123,8 @@ class RunChecker:
             case commands.InitializeRun():
                 self.reference.awaits_verdict = command.pipeline.trial
                 self._add_link(command, entry)
+            case commands.PublishWeights():
+                self.has_published_weights = True
             case commands.RecordHoldings():
                 reports = command.sample_counts.items()
                 require(
@@ -371,13 +373,14 @@ class RunChecker:
         remaining_count = self.epoch.count_remaining_samples()
         if is_boundary := bool(self.opening):
             self._coverage["boundary steps"] += 1
-            expected = self.epoch.take_samples(remaining_count)
+            expected = self.epoch.take_samples(remaining_count, 0, not self.reference.trains_client)
             expected += self.opening.take_samples(batch_size - remaining_count)
             self.opening.chunks |= self.epoch.chunks
         else:
             expected = self.epoch.take_samples(
                 self.reference.get_window_steps(remaining_count) * batch_size,
                 sum(self._list_planned_row_counts()),
+                not self.reference.trains_client,
             )
         if is_stored := command.row_checksum is not None:
             samples = self._check_stored_rows(command, expected)
@@ -544,7 +547,9 @@ class RunChecker:
         )
         self._coverage["returns with reinserted slots"] += epoch.skipped_counts[client] > 0
         step, row_counts = self.reference.step_count, self._list_planned_row_counts()
-        keeps_windows = epoch.readmit_client(client, step, row_counts, self._scenario)
+        keeps_windows = epoch.readmit_client(
+            client, step, row_counts, self.reference.list_skipping_windows(), self._scenario
+        )
         self._coverage["returns that keep the planned windows"] += keeps_windows
         require(
             epoch.deferred_fractions[client] <= self._scenario.max_total_fraction

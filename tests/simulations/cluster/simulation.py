@@ -13,7 +13,7 @@ import msgspec
 from gpsl.client.connection import uploads
 from gpsl.protocol import client_messages as wire
 from gpsl.protocol import operator_messages as api
-from gpsl.replica.coordinator import evaluation, run_leader
+from gpsl.replica.coordinator import run_leader, validation_requests
 from gpsl.replica.coordinator.epoch import opener as epoch_opener
 from gpsl.replica.gateway import budget, pacing
 from gpsl.sampling import deferral, draws, returns, schedule
@@ -240,7 +240,7 @@ def run_scenario(seed, scenario, injector_type, is_tracing=False):
         patch.object(deferral, "MAX_TOTAL_FRACTION", scenario.max_total_fraction),
         patch.object(returns, "MARGIN_DEVIATIONS", 0.0),  # Draws beyond the margin are then frequent.
         patch.object(wire, "MAX_PART_BYTES", 8),
-        patch.object(evaluation, "MAX_REPLY_ROWS", 2),
+        patch.object(validation_requests, "MAX_REPLY_ROWS", 2),
         patch.object(run_leader, "MIN_EVALUATION_INTERVAL_S", 1.0),
         patch.multiple(wire, MIN_PACED_CLIENTS=2, MIN_PACED_BYTES=0),
         patch.multiple(budget, MIN_LIMIT_BYTES=16, INITIAL_LIMIT_BYTES=16, INCREASE_BYTES=1),

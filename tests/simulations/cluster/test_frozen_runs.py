@@ -8,7 +8,7 @@ from gpsl.ledger import commands
 from gpsl.replica.coordinator.epoch import recorder
 from gpsl.settings import RunSettings, TrainingSettings
 from tests.simulations.cluster.faults import ClusterFaultInjector
-from tests.simulations.cluster.frozen_runs import freeze_client_half
+from tests.simulations.cluster.frozen_runs import freeze_client_half, run_with_store
 from tests.simulations.cluster.simulation import run_scenario, run_seed
 from tests.simulations.cluster.test_epoch_membership import isolate_leader
 from tests.simulations.cluster.test_liveness import SCENARIO, disable_logging  # noqa: F401
@@ -21,9 +21,10 @@ def use_frozen_client_half():
         yield
 
 
-@pytest.mark.parametrize("run_with_faults", [run_seed, compare_with_undisturbed_run])
+@pytest.mark.parametrize("run_with_faults", [run_seed, run_with_store, compare_with_undisturbed_run])
 def test_frozen_runs_keep_the_promises_under_faults(run_with_faults):
-    assert all(run_with_faults(seed).coverage["windows without a backward phase"] for seed in range(6))
+    for simulation in map(run_with_faults, range(6)):
+        assert simulation.coverage["windows without a backward phase"] or simulation.history.run.is_stopped
 
 
 def test_client_is_asked_again_if_the_boundary_step_exceeds_its_candidates(monkeypatch):

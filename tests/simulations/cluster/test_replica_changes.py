@@ -103,7 +103,7 @@ def run_with_builds(follower_builds, inject_fault):
         assert not leader.process.application.coordinator.leadership.proposer.proposed.run.is_finished
         inject_fault(simulation, leader)
 
-    run_with_fault(report_builds)
+    run_with_fault(report_builds, scenario=dataclasses.replace(SCENARIO, sample_counts=[150] * 4))
     (checker,) = checkers
     return [
         (commands.decode_record(entry.payload), builds[checker.leader_names[entry.term]])

@@ -19,6 +19,7 @@ from tests.simulations.cluster import model
 from tests.simulations.consensus.checker import SafetyViolation
 
 INJECTED_ERROR = "injected trainer failure"
+TENSOR_SIZES = TensorSizes(0, 4, 4, 8)
 
 
 def build_blobs(state):
@@ -62,7 +63,7 @@ class HashTrainer:
                     messages.Prepared(
                         request.run_id,
                         model.FINGERPRINT,
-                        TensorSizes(0, 4, 4, 8),
+                        TENSOR_SIZES,
                         self._has_validation,
                         gradient_sizes=(1,),
                     )
@@ -107,6 +108,8 @@ class HashTrainer:
                 self._evaluated_weight, self._rows = model.decode_values(state)[1], {}
                 self._send(messages.EvaluationBegun(request.evaluation_id, state[:4]))
             case messages.EvaluateRows():
+                if request.is_first:
+                    self._rows.pop(request.client, None)
                 activations, labels = self._rows.setdefault(request.client, ([], []))
                 activations += model.decode_values(request.activations)
                 labels += model.decode_values(request.labels)

@@ -32,6 +32,7 @@ class _ClientEvidence(NamedTuple):
     """One client's evidence for one segment."""
 
     record_count: int
+    """Of the records that need a chain. An upload before the run was initialized needs none."""
     samples: ClientSamples | None
     """None if the records are malformed."""
     uploaded_samples: UploadedSamples | None
@@ -124,7 +125,7 @@ class EvidenceCheck:
         new_uploads = [record for records in upload_files for record in records if record.epoch in new_epochs]
         self.chains.check_uploaded_weights(name, new_uploads, findings)
         return _ClientEvidence(
-            sum(len(file.records) for file in files) + len(new_uploads),
+            sum(len(file.records) for file in files) + sum(record.link_count > 0 for record in new_uploads),
             decoder.decode_records(client, files, findings),
             uploads.decode_records(client, upload_files, findings) if uploads else None,
             findings,

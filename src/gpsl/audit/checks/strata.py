@@ -12,6 +12,7 @@ import numpy as np
 
 from gpsl.audit.replay.epoch_replay import CLIENT_DTYPE, UINT32, Array, EpochReplay, Slots
 from gpsl.audit.replay.history import History, Stratum
+from gpsl.ledger.commands import CommitWindow
 
 
 class _EarlierPool(NamedTuple):
@@ -44,14 +45,14 @@ class Strata:
         self._voided_heads.append((clients, pool))
 
     def take_samples(
-        self, epoch: EpochReplay, sample_count: int, planned_rows: int, max_rounds: int | None
+        self, epoch: EpochReplay, sample_count: int, planned_rows: int, window: CommitWindow
     ) -> tuple[Array, Array]:
-        """Return the clients and the positions of the next rows."""
+        """Return the clients and the positions of the next rows, by the sampling rules of `window`."""
         pool = epoch.pool if self._is_pool_new(epoch) else None
         earlier, self._earlier_pool, self._is_eligible = self._earlier_pool, None, epoch.is_eligible
         seed = self._history.settings.training.get_order_seed()
         is_removed = (earlier.counts > 0) & ~self._is_eligible if earlier else None
-        slots = epoch.take_samples(sample_count, seed, planned_rows, max_rounds, is_removed)
+        slots = epoch.take_samples(sample_count, seed, planned_rows, window, is_removed)
         self.has_new_pool = not (self._is_eligible.all() or self._is_eligible[slots.clients].all())
         if self.has_new_pool:
             # A returned client completes a window that was planned without it. The window is not tested.

@@ -5,6 +5,8 @@ commit's `row_checksum` covers the samples that the leader actually read from th
 the trainer got those rows.
 """
 
+import bisect
+import functools
 from collections.abc import Iterator
 from typing import NamedTuple
 
@@ -17,6 +19,7 @@ from gpsl.audit.replay.rank_replay import replay_ranks, replay_row_checksum
 from gpsl.audit.replay.segments import Segment
 from gpsl.audit.result import Findings
 from gpsl.client.upload_records import UploadRecord
+from gpsl.ledger.chain import WEIGHTS_DIGEST_SLICE
 from gpsl.ledger.commands import Allocation
 
 _NO_INDEX = 2**32 - 1
@@ -47,6 +50,7 @@ class UploadDecoder:
         )
         self._row_indices = np.full(len(segment.rows), _NO_INDEX, UINT32)
         self._row_positions = segment.row_positions
+        self._has_same_weights = functools.cache(functools.partial(_has_same_weights, history))
 
     def decode_records(
         self, client: int, files: list[list[UploadRecord]], findings: Findings
@@ -60,7 +64,7 @@ class UploadDecoder:
                 for record in file
                 if (record.epoch, record.list_digest) == (allocation.epoch, allocation.digest)
                 and 0 <= record.weights_version < len(self._trained_steps)
-                and self._trained_steps[record.weights_version] == trained_steps
+                and self._has_same_weights(record.weights_version, trained_steps)
             ]
             if records and (part := self._look_up_rows(client, allocation, rows, records, findings)):
                 parts.append(part)
@@ -172,6 +176,14 @@ class UploadDecoder:
             label_rows[uploads],
             file_numbers[uploads],
         )
+
+
+def _has_same_weights(history: History, version: int, trained_steps: int) -> bool:
+    """Return whether `version` has the weights after `trained_steps`. An update may leave them unchanged."""
+    assert history.schedule
+    steps = history.schedule.trained_steps
+    links = (history.chain.read_links(v, 1) for v in (version, bisect.bisect_left(steps, trained_steps)))
+    return steps[version] == trained_steps or len({link[WEIGHTS_DIGEST_SLICE] for link in links}) == 1
 
 
 def _is_well_formed(record: UploadRecord, sample_count: int) -> bool:

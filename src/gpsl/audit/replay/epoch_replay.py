@@ -7,6 +7,7 @@ Rules:
   If they were dropped before, their positions are passed instead.
 - A slot is void if its client is absent, or its sample is unreadable or has been a substitute.
 - A void slot is a hole in the rows that were planned when it became void, and is skipped in later ones.
+- A window with `skips_void_slots` skips them all.
 - A hole gets a substitute from the samples after its window; see `gpsl.audit.replay.substitute_replay`.
 """
 
@@ -19,7 +20,7 @@ from numpy.typing import NDArray
 from gpsl.audit.replay.deferral_totals import DeferralTotals
 from gpsl.audit.replay.substitute_replay import replay_substitutes
 from gpsl.audit.result import Promise
-from gpsl.ledger.commands import Allocation
+from gpsl.ledger.commands import Allocation, CommitWindow
 
 Array = NDArray[Any]
 
@@ -287,20 +288,21 @@ class EpochReplay:
         sample_count: int,
         seed: int,
         planned_rows: int,
-        max_rounds: int | None,
+        window: CommitWindow,
         is_removed: Array | None,
     ) -> Slots:
         """Consume the shortest prefix of the sequence that has `sample_count` rows, at least one."""
         first_row, parts = int(self.used.sum()), []
         while sample_count:
-            parts.append(self._classify_slots(self._consume_slots(sample_count), first_row))
+            clients = self._consume_slots(sample_count)
+            parts.append(self._classify_slots(clients, math.inf if window.skips_void_slots else first_row))
             sample_count -= int(np.count_nonzero(parts[-1].is_usable | parts[-1].is_hole))
         slots = _ClassifiedSlots(*map(np.concatenate, zip(*parts, strict=True)))
         if is_removed is not None:
             self.removed_slot = self._find_removed_slot(slots, is_removed)
         self.used += np.bincount(slots.clients[slots.is_usable], minlength=len(self.used))
         if slots.is_hole.any():
-            return self._fill_holes(slots, first_row, seed, planned_rows, max_rounds)
+            return self._fill_holes(slots, first_row, seed, planned_rows, window.max_substitute_rounds)
         return slots.get_samples()
 
     def _find_removed_slot(self, slots: _ClassifiedSlots, is_removed: Array) -> tuple[int, Array]:
@@ -358,7 +360,7 @@ class EpochReplay:
             *(np.insert(old, indices, new) for old, new in zip(slots.get_samples(), columns, strict=True))
         )
 
-    def _classify_slots(self, clients: Array, first_row: int) -> _ClassifiedSlots:
+    def _classify_slots(self, clients: Array, first_row: float) -> _ClassifiedSlots:
         is_hole = clients == NO_CLIENT
         self._vacant_count -= int(np.count_nonzero(is_hole))
         owners, positions = np.where(is_hole, 0, clients), np.zeros(len(clients), UINT32)

@@ -64,6 +64,8 @@ class _RunReplay:
                     raise ReplayError("P3", "the run is initialized a second time")
                 self.history.initialization, self.history.schedule = command, ScheduleReplay(command)
                 self._append_link(0, command.weights_digest, logged.digest)
+            case commands.PublishWeights():
+                self.history.publication = command
             case commands.RecordHoldings():
                 for client, sample_count in command.sample_counts.items():
                     self._update_holdings(client, sample_count)
@@ -181,7 +183,7 @@ class _RunReplay:
         if window.step_count != 1:
             raise ReplayError("P1", f"the boundary window has {window.step_count} steps")
         tail_count = int(self._get_epoch().remaining.sum())
-        tail = self._take_samples(tail_count, 0, window.max_substitute_rounds)
+        tail = self._take_samples(tail_count, 0, window)
         head = self._begin_epoch(self._opening)
         self._commit_window(logged, window, False, *map(np.concatenate, zip(tail, head, strict=True)))
 
@@ -193,7 +195,7 @@ class _RunReplay:
         clients, positions = self._take_samples(
             sum(window.step_count for _, window in windows) * batch_size,
             first.planned_steps,
-            first.max_substitute_rounds,
+            first,
         )
         stop = 0
         for logged, window in windows:
@@ -237,10 +239,10 @@ class _RunReplay:
         history.chain.append_items(body + self._chain_hash)
 
     def _take_samples(
-        self, sample_count: int, planned_steps: int, max_rounds: int | None
+        self, sample_count: int, planned_steps: int, window: commands.CommitWindow
     ) -> tuple[Array, Array]:
         planned_rows = self._count_epoch_rows(planned_steps)
-        return self._strata.take_samples(self._get_epoch(), sample_count, planned_rows, max_rounds)
+        return self._strata.take_samples(self._get_epoch(), sample_count, planned_rows, window)
 
     def _open_epoch(self, opening: commands.OpenEpoch) -> None:
         history = self.history

@@ -140,6 +140,11 @@ class ClientChain:
         if digest != (self._proven_digests.get(version) or self._read_weights_digest(version)):
             raise ChainError(f"the weights of version {version} are not the committed ones")
 
+    def check_upload_weights(self, version: int, digest: bytes) -> None:
+        """Like `check_weights`, but accept any version 0 for the uploads before the chain begins."""
+        if version or self.link_count:
+            self.check_weights(version, digest)
+
     def restore_segments(self) -> None:
         """Store the open segments again, after their directory was deleted."""
         for segment in dict.fromkeys([self._head, self._history]):

@@ -329,7 +329,9 @@ class ClientProtocol:
                     _CONTROL_PRIORITY, _defer_call(self._accept_return, worker, message), lambda: True
                 )
             case wire.ValidationRequest():
-                worker.chain.check_weights(message.weights_version, hashlib.sha256(message.weights).digest())
+                worker.chain.check_upload_weights(
+                    message.weights_version, hashlib.sha256(message.weights).digest()
+                )
                 self._schedule(
                     _VALIDATION_PRIORITY,
                     self._run_validation(worker, message),
@@ -386,7 +388,7 @@ class ClientProtocol:
         if request.weights:
             self._row_weights = request.weights, hashlib.sha256(request.weights).digest()
         (weights, digest), discard_count = self._row_weights, self._discard_count
-        worker.chain.check_weights(request.weights_version, digest)
+        worker.chain.check_upload_weights(request.weights_version, digest)
         if digest != request.weights_digest:
             raise ChainError(f"the weights of row request {request.request_id} do not match their digest")
         if not self._is_leaving:

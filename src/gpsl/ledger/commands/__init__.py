@@ -26,6 +26,12 @@ from gpsl.ledger.commands.control import (
     StartRun,
     StopRun,
 )
+from gpsl.ledger.commands.early_uploads import (
+    VALIDATION_EPOCH,
+    PublishWeights,
+    RecordValidationUploads,
+    ValidationUpload,
+)
 from gpsl.ledger.commands.epochs import (
     Allocation,
     DrawBlock,
@@ -78,6 +84,7 @@ __all__ = [
     "LEDGER_FORMAT_VERSION",
     "TIMEOUT_REASONS",
     "UNKNOWN_ATTEMPT",
+    "VALIDATION_EPOCH",
     "AbandonedRun",
     "AcceptInputs",
     "AcceptLoss",
@@ -103,6 +110,7 @@ __all__ = [
     "OpenEpoch",
     "PauseRun",
     "Predecessor",
+    "PublishWeights",
     "ReadmitClient",
     "Record",
     "RecordActivity",
@@ -115,6 +123,7 @@ __all__ = [
     "RecordPresence",
     "RecordRequest",
     "RecordTimers",
+    "RecordValidationUploads",
     "RecordedInventory",
     "RegisterClients",
     "ReopenEpoch",
@@ -131,6 +140,7 @@ __all__ = [
     "StartRun",
     "StopRun",
     "UnsealWindows",
+    "ValidationUpload",
     "VoidOpening",
     "Withdrawal",
     "add_activities",

@@ -15,6 +15,7 @@ from gpsl.ledger.commands.control import (
     StartRun,
     StopRun,
 )
+from gpsl.ledger.commands.early_uploads import PublishWeights, RecordValidationUploads
 from gpsl.ledger.commands.epochs import (
     DrawBlock,
     OpenEpoch,
@@ -65,6 +66,8 @@ Command = (
     | StartRun
     | InitializeRun
     | RecordInventory
+    | PublishWeights
+    | RecordValidationUploads
     | RecordHoldings
     | OpenEpoch
     | ReopenEpoch

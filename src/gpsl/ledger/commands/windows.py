@@ -23,6 +23,8 @@ class CommitWindow(BaseCommand, frozen=True, tag="CommitWindow"):
     """`gpsl.sampling.substitution.MAX_ROUNDS`. `decode_record` sets None, for no limit, before format 5."""
     row_checksum: int | None = None
     """`compute_row_checksum` of the rows as the row store returned them. None if it did not supply them."""
+    skips_void_slots: bool = False
+    """Set for a window without a backward phase. Before format 6, such a window had substitutes too."""
 
 
 class RescaleGradients(BaseCommand, frozen=True, tag="RescaleGradients"):

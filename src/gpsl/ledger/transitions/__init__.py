@@ -29,6 +29,10 @@ def apply_run_command(run: RunState, command: commands.Command, payload: bytes) 
             run.gradient_exponents = command.exponents
         case commands.RecordInventory():
             inventories.record_inventory(run, command)
+        case commands.PublishWeights():
+            inventories.publish_weights(run, command)
+        case commands.RecordValidationUploads():
+            inventories.set_validation_uploads(run, command.client, command.uploads)
         case commands.RecordHoldings():
             epochs.update_holdings(run, command.sample_counts)
         case commands.OpenEpoch():

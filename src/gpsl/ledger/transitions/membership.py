@@ -7,6 +7,7 @@ from gpsl.ledger import commands
 from gpsl.ledger.run_state import RunState
 from gpsl.ledger.transitions.control import extend_horizon
 from gpsl.ledger.transitions.epochs import update_holdings, void_opening
+from gpsl.ledger.transitions.inventories import set_validation_uploads
 from gpsl.sampling.permutation import INDEX_DTYPE
 from gpsl.sampling.schedule import Selection
 
@@ -20,6 +21,7 @@ def depart_clients(run: RunState, command: commands.DepartClients) -> None:
         run.deferrals.pop(departure.client, None)
         run.leaving_clients.discard(departure.client)
         run.inventories.pop(departure.client, None)
+        set_validation_uploads(run, departure.client, [])
         if departure.sample_count is not None:
             update_holdings(run, {departure.client: departure.sample_count})
         _remove_client(run, departure.client, command.withdrawal)

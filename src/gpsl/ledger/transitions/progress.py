@@ -24,6 +24,7 @@ def initialize_run(run: RunState, command: commands.InitializeRun, payload: byte
     if run.learning_rate_factor != 1:  # That of the predecessor.
         run.rate_change = RateChange(0, run.total_steps, 1.0)
     released = () if command.pipeline.trial else run.list_initial_blobs()
+    released += (run.publication.weights_digest,) if run.publication else ()
     return Effects(released, _extend_chain(run, 0, payload))
 
 
@@ -31,10 +32,10 @@ def commit_window(run: RunState, command: commands.CommitWindow, payload: bytes)
     assert run.epoch and run.schedule and command.window == run.window_count
     sample_count = command.step_count * run.settings.training.batch_size
     if opening := run.opening:
-        selection: Selection | None = run.select_boundary_samples(command.max_substitute_rounds)
+        selection: Selection | None = run.select_boundary_samples(command)
         begin_pending_epoch(run)
     else:
-        selection = run.epoch.schedule.select_samples(sample_count, max_rounds=command.max_substitute_rounds)
+        selection = run.select_next_samples(sample_count, command)
         assert selection, "a window commits only after its slots"
         run.epoch.schedule.commit_selection(selection, run.count_epoch_rows(command.planned_steps))
     assert selection and len(selection.clients) == sample_count, "every step has exactly B samples"

@@ -29,6 +29,8 @@ from gpsl.replica.coordinator.operator.operations import (
     exclude_revoked_clients,
 )
 from gpsl.replica.coordinator.operator.requests import OperatorRequests
+from gpsl.replica.coordinator.prefetch.copier import RowCopier
+from gpsl.replica.coordinator.prefetch.store import RowStore
 from gpsl.replica.coordinator.run_leader import RunLeader
 from gpsl.replica.coordinator.session_events import handle_session_event
 from gpsl.replica.coordinator.step.inherited_seals import seal_inherited_windows
@@ -36,6 +38,7 @@ from gpsl.replica.coordinator.step.spans import Spans
 from gpsl.replica.coordinator.task_preparation import TaskPreparation
 from gpsl.replica.coordinator.trainer_replies import handle_trainer_reply
 from gpsl.replica.messages import gateway_messages as local
+from gpsl.replica.messages import store_messages
 from gpsl.replica.messages import trainer_messages as trainer
 from gpsl.settings import RunSettings
 
@@ -60,8 +63,15 @@ class Coordinator:
         self.health = HealthMonitor(environment)
         self._reachability = ReachabilityMonitor(replica_id, state, environment)
         self.spans = Spans(environment)
+        self.store = RowStore(state, environment)
+        self.copier = RowCopier(replica_id, state, self.store, environment)
         self.leadership: Leadership = Leadership(
-            state, environment, self.spans, lambda: self.operator_requests.repeat_queued_changes()
+            state,
+            environment,
+            self.spans,
+            self.store,
+            self.copier,
+            lambda: self.operator_requests.repeat_queued_changes(),
         )
         self.task = TaskPreparation(
             replica_id, state, environment, self.leadership, lambda: len(self.replicas.voter_ids)
@@ -106,6 +116,7 @@ class Coordinator:
             self.task.handle_trainer_started(reply)
         elif isinstance(reply, trainer.Prepared):
             self.task.handle_prepared(reply)
+            self.store.reserve_space(reply.sizes)
             self._report_health()
         elif isinstance(reply, trainer.TrainerFailed):
             self._handle_trainer_failure(reply)
@@ -123,6 +134,8 @@ class Coordinator:
                 self.operator_requests.admit_request(
                     (gateway, event.connection_id), event.operator, event.request
                 )
+            elif isinstance(event, store_messages.StoreEvent):
+                self._handle_store_event(event)
             elif isinstance(event, local.HeardClients):
                 self._reachability.handle_heard_clients(gateway, event.clients)
             elif isinstance(event, local.BarrierPassed):
@@ -145,6 +158,8 @@ class Coordinator:
 
     def handle_tick(self) -> None:
         self.spans.handle_tick()
+        self.store.handle_tick()
+        self.copier.handle_tick(self.consensus_status.leader_id, self.replicas.voter_ids)
         self.health.check_processes()
         self.leadership.handle_tick()
         self.task.handle_tick()
@@ -178,6 +193,7 @@ class Coordinator:
         """New processes have replaced the trainer and all gateways."""
         self.health.handle_worker_restart()
         self.spans.handle_worker_restart()
+        self.store.handle_gateway_restart()
         self._reachability.handle_gateway_restart()
         self.operator_requests.handle_gateway_restart()
         self.leadership.handle_worker_restart()
@@ -210,6 +226,8 @@ class Coordinator:
         if proposer and self.leadership.run_leader:
             self.task.record_build(proposer)
             self.leadership.call_run_leader(RunLeader.process_changes)
+        self.copier.process_changes()
+        self.store.send_deletions()
         pipeline = self.leadership.run_leader and self.leadership.run_leader.pipeline
         self.spans.end_other_training_passes(pipeline.training_pass if pipeline else None)
         is_evaluating = bool(self.leadership.run_leader and self.leadership.run_leader.evaluation)
@@ -251,6 +269,18 @@ class Coordinator:
             self.task.awaits_final_evaluation(state.run),
             not (self.task.is_ready or self.task.prepare_error),
         )
+
+    def _handle_store_event(self, event: store_messages.StoreEvent) -> None:
+        if isinstance(event, store_messages.InventoryReceived):
+            self.copier.handle_inventory(event)
+        elif isinstance(event, store_messages.RowsFilled):
+            self.leadership.call_run_leader(lambda leader: leader.prefetcher.handle_rows_filled(event))
+        elif isinstance(event, store_messages.PlaintextRead):
+            self.leadership.call_run_leader(lambda leader: leader.handle_stored_reply(event))
+        else:
+            client = self.store.handle_transfer_event(event).stream.key.client
+            self.copier.handle_transfer_event(event)
+            self.leadership.call_run_leader(lambda leader: leader.handle_transfer_event(client, event))
 
     def _handle_chain_damage(self, detail: str) -> None:
         """The next `RunLeader` makes the gateways open the new file."""
@@ -337,6 +367,7 @@ class Coordinator:
             return
         earlier_departures = set(state.run.departures if state.run else ())
         effects = state.apply_command(command, entry.payload)
+        self.store.handle_command(command)
         run = state.run
         if run and effects.link:
             self._environment.write_links(run.run_id, run.link_count - 1, effects.link)

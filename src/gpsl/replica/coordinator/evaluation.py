@@ -1,6 +1,7 @@
 """One evaluation of a committed state on the clients' validation sets.
 
 Each client has one request in flight, and gets the next after the trainer has consumed the reply.
+The row store answers for a client whose validation rows it holds.
 
 An evaluation is required while training waits for it, which only early stopping causes. It then covers
 exactly the clients that the ledger has as present: it repeats failed requests and has no timeout of its own,
@@ -18,36 +19,35 @@ Validation labels may be class indices if the training labels are soft, as with 
 can be pooled, so once all clients have replied, those that deviate from the selected type count as failed.
 """
 
+import hashlib
 from collections import Counter
 from collections.abc import Iterator, Set
 
 import msgspec
 
-from gpsl.ledger.commands import RecordEvaluation
+from gpsl.ledger.commands import RecordEvaluation, ValidationUpload
 from gpsl.ledger.layout import Layout, RowType, is_finite
 from gpsl.ledger.run_state import Checkpoint, RunState
 from gpsl.protocol.client_messages import (
     Problem,
     ValidationReply,
-    ValidationRequest,
     get_heartbeat_interval_s,
-    needs_pacing,
 )
 from gpsl.replica.coordinator.environment import Environment
 from gpsl.replica.coordinator.epoch.inventory import build_split_context
 from gpsl.replica.coordinator.membership.drop_guard import ALLOWED_UNREADABLE_SAMPLES
 from gpsl.replica.coordinator.membership.sessions import Sessions
+from gpsl.replica.coordinator.prefetch.validation_streams import ValidationReader
+from gpsl.replica.coordinator.validation_requests import ValidationRequests
 from gpsl.replica.messages import trainer_messages as trainer
 
-MAX_REPLY_BYTES = 16 * 2**20
-MAX_REPLY_ROWS = 4096
 DISCONNECTED_TIMEOUT_S = 45.0
-"""Applies if no awaited client has a session, and the run has finished or they have all departed.
+"""Applies if no awaited client has a session, and all have departed or a run without a store has ended.
 
 A connected client may be decoding, and one that the run still needs may be restarting.
 """
-MEMORY_FRACTION = 0.125
-"""The replies in flight take at most this fraction of `max_in_flight_bytes`, or one row for each client."""
+STORE_RETRY_INTERVAL_S = 1.0
+"""A new leader may still be fetching an offline client's stored rows from another replica."""
 
 
 class Evaluation:
@@ -58,6 +58,7 @@ class Evaluation:
         checkpoint: Checkpoint,
         environment: Environment,
         sessions: Sessions,
+        reader: ValidationReader | None = None,
     ) -> None:
         """`run` is the proposed state, which the caller keeps up to date."""
         assert run.initialization and run.epoch
@@ -92,12 +93,14 @@ class Evaluation:
         self._weights: memoryview | None = None
         self._weights_version = checkpoint.weights_version
         self._is_finishing = False
-        label_bytes = max(label.row_bytes for label in self._layout.list_validation_labels())
-        self._row_bytes = self._layout.activation.row_bytes + label_bytes
-        reply_bytes = min(
-            MAX_REPLY_BYTES, run.settings.training.max_in_flight_bytes * MEMORY_FRACTION / len(members)
-        )
-        self._max_rows = min(max(1, int(reply_bytes / self._row_bytes)), MAX_REPLY_ROWS)
+        self._requests = ValidationRequests(run, self._layout, len(members), sessions)
+        self._reader = reader
+        self._weights_digest = b""
+        self._stored_uploads: dict[int, ValidationUpload] = {}
+        """By client, the upload from which its replies are read."""
+        self._direct_clients: set[int] = set()
+        """Their stored replies were lost or refused."""
+        self._next_store_retry_at = 0.0
         thread_count = run.initialization.pipeline.get_trainer_threads(run.settings.training)
         environment.send_to_trainer(
             trainer.BeginEvaluation(evaluation_id, self._layout, checkpoint.state_digest, thread_count)
@@ -119,37 +122,46 @@ class Evaluation:
         self._queued_clients.discard(client)
         if self._weights is not None and self._is_awaited(client):
             self._requested_clients.discard(client)
+            if self._request_stored_reply(client):
+                return
             if client in self._sessions and not self._has_request_capacity():
                 self._queued_clients.add(client)
                 return
             self._requested_clients.add(client)
-            client_count, reply_bytes = len(self._next_rows), self._max_rows * self._row_bytes
-            request = ValidationRequest(
+            context = build_split_context(self._run, client, self.checkpoint.step)
+            self._requests.send_request(
+                client,
                 self.evaluation_id,
                 self._weights_version,
                 self._weights,
                 self._next_rows[client],
-                self._max_rows,
-                needs_pacing(client_count, client_count * max(reply_bytes, len(self._weights))),
-                self._row_bytes,
-                build_split_context(self._run, client, self.checkpoint.step),
+                context,
             )
-            self._sessions.send_request(client, request, reply_bytes)
+
+    def handle_stored_reply(self, client: int, reply: ValidationReply | None) -> None:
+        """Ask the client itself if `reply` is None or has a problem."""
+        if client not in self._stored_uploads or client not in self._next_rows:
+            return
+        if reply is None or (self._is_next_reply(client, reply) and self.handle_client_reply(client, reply)):
+            self._direct_clients.add(client)
+            self._failure_times.pop(client, None)
+            self.request_rows(client)
 
     def record_transfer(self, client: int) -> None:
         if self._is_awaited(client):
             self._last_progress_at = self._environment.get_time()
 
     def expects_reply(self, client: int, reply: ValidationReply) -> bool:
-        return reply.evaluation_id == self.evaluation_id and reply.first_row == self._next_rows.get(client)
+        return client not in self._stored_uploads and self._is_next_reply(client, reply)
 
     def handle_client_reply(self, client: int, reply: ValidationReply) -> Problem | None:
         """Return what is wrong with the expected `reply`, if anything."""
         layout = self._get_expected_layout(client, reply)
         row_count = len(reply.labels) // layout.label.row_bytes
-        requested_count = min(self._max_rows, reply.total_rows - reply.first_row)
+        max_rows = self._stored_uploads.get(client, self._requests).max_rows
+        requested_count = min(max_rows, reply.total_rows - reply.first_row)
         unreadable_count = max(0, requested_count - row_count - reply.skipped_count)
-        detail = self._check_reply(reply, layout, row_count)
+        detail = self._check_reply(reply, layout, row_count, max_rows)
         if detail:
             if reply.layout and reply.layout.label != self._label_types.get(client, reply.layout.label):
                 self._discard_rows(client)
@@ -164,7 +176,7 @@ class Evaluation:
             return problem
         self._failure_times.pop(client, None)
         self._last_progress_at = self._environment.get_time()
-        self._next_rows[client] += self._max_rows
+        self._next_rows[client] += max_rows
         self._total_rows[client] = reply.total_rows
         self._unreadable_counts[client] += unreadable_count
         if reply.skipped_count:
@@ -194,6 +206,7 @@ class Evaluation:
         match reply:
             case trainer.EvaluationBegun():
                 self._weights = reply.weights
+                self._weights_digest = hashlib.sha256(reply.weights).digest()
                 if reply.weights_version is not None:
                     self._weights_version = reply.weights_version
                 for client in self._next_rows:
@@ -242,6 +255,7 @@ class Evaluation:
             self._failure_times |= dict.fromkeys(self.get_awaited_clients(), self._last_progress_at)
         while self._queued_clients and self._has_request_capacity():
             self.request_rows(min(self._queued_clients))
+        self._retry_stored_replies()
         if self.is_required:
             self._repeat_failed_requests()
         problems = self._select_label_type() if self._is_complete() else {}
@@ -283,9 +297,10 @@ class Evaluation:
         return problems
 
     def _discard_rows(self, client: int) -> None:
-        del self._label_types[client], self._unreadable_counts[client], self._skipped_counts[client]
+        del self._unreadable_counts[client], self._skipped_counts[client]
         self._next_rows[client] = 0
-        self._discarded_clients.add(client)
+        if self._label_types.pop(client, None):
+            self._discarded_clients.add(client)
 
     def _get_expected_layout(self, client: int, reply: ValidationReply) -> Layout:
         label = self._pooled_label_type or self._label_types.get(client)
@@ -295,11 +310,36 @@ class Evaluation:
 
     def _has_request_capacity(self) -> bool:
         assert self._weights is not None
-        limit_bytes = max(self._run.settings.training.max_in_flight_bytes * MEMORY_FRACTION, MAX_REPLY_BYTES)
-        if len(self._requested_clients) * len(self._weights) > limit_bytes:
+        if not self._requests.has_capacity(len(self._requested_clients), self._weights):
             clients = self._requested_clients - self._failure_times.keys()
             self._requested_clients = {c for c in clients if c in self._sessions and self._is_awaited(c)}
-        return len(self._requested_clients) * len(self._weights) <= limit_bytes
+        return self._requests.has_capacity(len(self._requested_clients), self._weights)
+
+    def _is_next_reply(self, client: int, reply: ValidationReply) -> bool:
+        return reply.evaluation_id == self.evaluation_id and reply.first_row == self._next_rows.get(client)
+
+    def _request_stored_reply(self, client: int) -> bool:
+        """Return whether the store has the next reply. A change of source starts again from the first row."""
+        upload, previous = None, self._stored_uploads.pop(client, None)
+        is_answering = not previous and self._next_rows[client] and client in self._sessions
+        if self._reader and client not in self._direct_clients and not is_answering:
+            upload = self._reader.find_upload(client, self._weights_digest)
+        if upload != previous and self._next_rows[client]:
+            self._discard_rows(client)
+        if self._reader and upload:
+            self._stored_uploads[client] = upload
+            self._reader.request_reply(client, upload, self.evaluation_id, self._next_rows[client])
+        return upload is not None
+
+    def _retry_stored_replies(self) -> None:
+        if (
+            self._run.validation_uploads
+            and (now := self._environment.get_time()) >= self._next_store_retry_at
+        ):
+            self._next_store_retry_at = now + STORE_RETRY_INTERVAL_S
+            for client in sorted(self.get_awaited_clients() - self._stored_uploads.keys()):
+                if client not in self._sessions:
+                    self._request_stored_reply(client)
 
     def _get_departed_clients(self) -> Set[int]:
         """Without early stopping, training goes on, and later departures do not concern the checkpoint."""
@@ -327,7 +367,8 @@ class Evaluation:
         )
 
     def _may_reply(self, client: int) -> bool:
-        return client in self._sessions or not (self._run.is_finished or client in self._run.departures)
+        may_have_stopped = self._run.is_finished and not self._run.settings.training.max_prefetch_bytes
+        return client in self._sessions or not (may_have_stopped or client in self._run.departures)
 
     def _repeat_failed_requests(self) -> None:
         now, interval_s = self._environment.get_time(), get_heartbeat_interval_s(self._timeout_s)
@@ -335,12 +376,12 @@ class Evaluation:
             del self._failure_times[client]
             self.request_rows(client)
 
-    def _check_reply(self, reply: ValidationReply, layout: Layout, row_count: int) -> str:
+    def _check_reply(self, reply: ValidationReply, layout: Layout, row_count: int, max_rows: int) -> str:
         if reply.error:
             return f"its validation failed with {reply.error}; see the client's log"
         if reply.layout not in (None, layout):
             return f"its validation samples have {reply.layout}, expected {layout}"
-        if row_count + reply.skipped_count > max(0, min(self._max_rows, reply.total_rows - reply.first_row)):
+        if row_count + reply.skipped_count > max(0, min(max_rows, reply.total_rows - reply.first_row)):
             return f"its validation reply has {row_count + reply.skipped_count} rows, more than requested"
         activation, label = layout.activation, layout.label
         if (len(reply.activations), len(reply.labels)) != (

@@ -8,6 +8,8 @@ from gpsl.ledger import commands
 from gpsl.ledger.run_state import RunState
 from gpsl.ledger.state import ClusterState
 from gpsl.replica.coordinator.environment import Environment, broadcast_command
+from gpsl.replica.coordinator.prefetch.copier import RowCopier
+from gpsl.replica.coordinator.prefetch.store import RowStore
 from gpsl.replica.coordinator.proposer import Proposer
 from gpsl.replica.coordinator.run_leader import RunLeader
 from gpsl.replica.coordinator.step.spans import Spans
@@ -27,6 +29,8 @@ class Leadership:
         state: ClusterState,
         environment: Environment,
         spans: Spans,
+        store: RowStore,
+        copier: RowCopier,
         on_run_leader_ended: Callable[[], None],
     ) -> None:
         self.client_profiles: dict[int, local.ClientProfile] = {}
@@ -36,6 +40,8 @@ class Leadership:
         self._state = state
         self._environment = environment
         self._spans = spans
+        self._store = store
+        self._copier = copier
         self._on_run_leader_ended = on_run_leader_ended
         self._read_retry_time: float | None = None
 
@@ -56,7 +62,9 @@ class Leadership:
         """Return False, and do nothing, within `READ_RETRY_INTERVAL_S` of an unreadable blob."""
         assert self.proposer
         if self._read_retry_time is None:
-            self.run_leader = RunLeader(self.proposer, prepared, self._environment, self._spans)
+            self.run_leader = RunLeader(
+                self.proposer, prepared, self._environment, self._spans, self._store, self._copier
+            )
         return self.run_leader is not None
 
     def handle_tick(self) -> None:

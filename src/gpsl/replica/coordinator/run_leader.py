@@ -13,6 +13,7 @@ from gpsl.errors import OLD_RUN_REMEDY
 from gpsl.ledger import commands
 from gpsl.replica.coordinator.abandonment import plan_successor
 from gpsl.replica.coordinator.activity import ActivityRecorder
+from gpsl.replica.coordinator.background_proposals import BackgroundProposals
 from gpsl.replica.coordinator.environment import Environment, broadcast_command
 from gpsl.replica.coordinator.epoch.blocks import propose_blocks
 from gpsl.replica.coordinator.epoch.opener import EpochOpener
@@ -24,6 +25,11 @@ from gpsl.replica.coordinator.membership.sample_reports import SampleReports
 from gpsl.replica.coordinator.membership.session_arbiter import SessionArbiter
 from gpsl.replica.coordinator.membership.sessions import Sessions
 from gpsl.replica.coordinator.membership.timeouts import ClientTimers
+from gpsl.replica.coordinator.prefetch.copier import RowCopier
+from gpsl.replica.coordinator.prefetch.lookahead import Lookahead
+from gpsl.replica.coordinator.prefetch.prefetcher import Prefetcher
+from gpsl.replica.coordinator.prefetch.store import RowStore, TransferEvent
+from gpsl.replica.coordinator.prefetch.validation_streams import ValidationReader
 from gpsl.replica.coordinator.proposer import Proposer
 from gpsl.replica.coordinator.step.pipeline import Pipeline
 from gpsl.replica.coordinator.step.row_changes import RowChanges
@@ -33,6 +39,7 @@ from gpsl.replica.coordinator.step.window_state import (
 )
 from gpsl.replica.messages import gateway_messages as local
 from gpsl.replica.messages import trainer_messages as trainer
+from gpsl.replica.messages.store_messages import PlaintextRead
 from gpsl.schedule.speed import SpeedMeter
 from gpsl.training_hours import TrainingHours
 
@@ -63,7 +70,13 @@ class LeaderPhase(enum.Enum):
 
 class RunLeader:
     def __init__(
-        self, proposer: Proposer, prepared: trainer.Prepared, environment: Environment, spans: Spans
+        self,
+        proposer: Proposer,
+        prepared: trainer.Prepared,
+        environment: Environment,
+        spans: Spans,
+        store: RowStore,
+        copier: RowCopier,
     ) -> None:
         assert proposer.is_idle and proposer.committed.run and proposer.proposed.run
         self.sessions = Sessions(environment, spans)
@@ -91,10 +104,21 @@ class RunLeader:
         )
         self._deferrals = Deferrals(run, self.changes, self.sessions, self.arbiter)
         self.reports = SampleReports(run, self.membership, self.changes, self.arbiter)
+        self.prefetcher = Prefetcher(self, store, copier, prepared.sizes.client_weight_bytes)
         self.admissions = Admissions(proposer, self.sessions, self.arbiter, self.changes, self.membership)
         self.opener = EpochOpener(
             proposer, prepared, environment, self.sessions, self.arbiter, self.membership, self.fail_run
         )
+        self.background = BackgroundProposals(lambda: self.phase is LeaderPhase.COMMITTING)
+        self.lookahead = Lookahead(
+            proposer,
+            self.prefetcher,
+            self.opener.recorder,
+            self.sessions,
+            environment,
+            prepared.has_validation,
+        )
+        self._validation_reader = ValidationReader(run, store, environment)
         environment.write_links(run.run_id, 0, b"")  # The gateways open the chain, and cannot create it.
         fingerprint = prepared.definition_digest or prepared.fingerprint
         past_runs = proposer.proposed.past_runs
@@ -179,6 +203,14 @@ class RunLeader:
         if not self.run.is_finished:
             self.proposer.propose(commands.PauseRun(self.run.step_count, error))
 
+    def handle_transfer_event(self, client: int, event: TransferEvent) -> None:
+        self.prefetcher.handle_transfer_event(client, event)
+        self.background.submit_action(lambda: self.lookahead.handle_transfer_event(client))
+
+    def handle_stored_reply(self, event: PlaintextRead) -> None:
+        if (result := self._validation_reader.take_reply(event)) and self.evaluation:
+            self.evaluation.handle_stored_reply(*result)
+
     def handle_tick(self) -> None:
         now = self.environment.get_time()
         if self._hours.find_next_start(self.environment.get_wall_time()) != self.resumes_at:
@@ -200,7 +232,10 @@ class RunLeader:
             self.membership.guarded_loss, self.membership.guarded_clients = None, []
             return
         if self.pipeline:
-            self.reports.handle_tick(self.pipeline, now)
+            for client, needs_read in self.reports.handle_tick(self.pipeline, now).items():
+                self.prefetcher.retry_unreadable_rows(client, needs_read)
+        self.prefetcher.handle_tick()
+        self.lookahead.handle_tick(now)
         operations = (self.pipeline, self.opener.inventory, self._get_blocking_evaluation())
         client_sets = [work.get_awaited_clients() for work in operations if work]
         if self.pipeline and self.reports.awaits_evaluation:  # The windows after it time out no client.
@@ -208,19 +243,23 @@ class RunLeader:
                 w.spec.window for w in windows if not self.run.is_evaluation_due(w.spec.completed_steps)
             ]
             client_sets[0] = self.pipeline.get_awaited_clients(indices) if indices else set()
+        if self.pipeline and self.prefetcher.is_active and self.run.settings.training.max_prefetch_bytes:
+            client_sets[0] &= self.pipeline.get_awaited_clients(list(self.pipeline.windows)[:1])
         if self.pipeline and (indices := self.changes.seals.list_repeated_windows(self.pipeline)):
             # Others may await a change of rows.
             client_sets = [self.pipeline.get_awaited_clients(indices), evaluation_clients]
         deferred_clients = self._get_last_deferred_clients()
         is_waiting = (client_sets or deferred_clients) and not self.changes.is_delaying_requests()
         awaited_clients = deferred_clients.union(*client_sets) if is_waiting else None
-        self.opener.handle_tick(now, self.membership.check_timeouts(now, awaited_clients))
+        owes_rows = self.lookahead.owes_data if self.prefetcher.is_active else None
+        self.opener.handle_tick(now, self.membership.check_timeouts(now, awaited_clients, owes_rows))
         if self.pipeline:
             self._deferrals.defer_silent_clients(self.pipeline, self.membership.timers)
 
     def process_changes(self) -> None:
         """Act on everything that has happened since the last call."""
         if self.pipeline:
+            self.prefetcher.check_losses()
             self.pipeline.send_ready_requests()
             self.changes.advance_seals(self.pipeline)
         if self.proposer.is_idle:  # The answers that arrive during one commit share the next entry.
@@ -262,6 +301,8 @@ class RunLeader:
                 self.opener.complete_round()
         if self.pipeline and not self.pipeline.is_boundary:
             propose_blocks(self.proposer, self.pipeline.needs_slots)
+        self.prefetcher.process_changes(not (self.run.is_finished or self.run.is_paused or self.resumes_at))
+        self.background.run_actions()
         self.activity.set_training(phase is not LeaderPhase.IDLE)
         if not self.resumes_at:
             self._advance_evaluation()
@@ -318,4 +359,6 @@ class RunLeader:
                 return
             interval_count = max(1, len(run.holdings) / CLIENTS_PER_EVALUATION_INTERVAL)
             self._next_evaluation_at = now + interval_count * MIN_EVALUATION_INTERVAL_S
-            self.evaluation = Evaluation(next(self._ids), run, checkpoint, self.environment, self.sessions)
+            self.evaluation = Evaluation(
+                next(self._ids), run, checkpoint, self.environment, self.sessions, self._validation_reader
+            )

@@ -20,8 +20,6 @@ def handle_session_event(leader: RunLeader, gateway: int, event: local.SessionEv
         case local.ForwardResult():
             if leader.pipeline and (window := leader.pipeline.add_rows(event)):
                 _record_reply(leader, window, event.client)
-                if not window.spec.trains_client:
-                    leader.membership.problems.pop(event.client, None)
         case local.BackwardResult():
             if leader.pipeline and (window := leader.pipeline.add_gradient(event, gateway)):
                 _record_reply(leader, window, event.client)
@@ -51,6 +49,8 @@ def handle_session_event(leader: RunLeader, gateway: int, event: local.SessionEv
             leader.sessions.close_session(event.client, gateway)
         case local.UnreadableResult() if leader.pipeline:
             leader.reports.handle_unreadable_samples(leader.pipeline, event, leader.environment.get_time())
+        case local.FromClient() if _may_cause_entry(leader, event.client, event.event):
+            leader.background.submit_action(lambda: _handle_client_event(leader, event.client, event.event))
         case local.FromClient():
             _handle_client_event(leader, event.client, event.event)
 
@@ -81,6 +81,8 @@ def _open_session(leader: RunLeader, gateway: int, event: local.SessionOpened) -
     if not (needs_inventory and leader.membership.may_refuse_return(client)):
         leader.membership.offer_return(client)
     leader.admissions.handle_session_opened(client)
+    leader.prefetcher.handle_session_opened(client)
+    leader.lookahead.handle_session_opened(client)
     if leader.pipeline:
         leader.pipeline.requests.repeat_requests(client)
         leader.changes.seals.repeat_requests(client, leader.pipeline)
@@ -97,6 +99,12 @@ def _has_masks_in_flight(leader: RunLeader, client: int) -> bool:
         or (w.state in MASKED_STATES and client == w.key_holder)
         for w in windows
     )
+
+
+def _may_cause_entry(leader: RunLeader, client: int, event: wire.ClientEvent) -> bool:
+    if isinstance(event, wire.ValidationReply):
+        return leader.lookahead.validation.is_uploading(client, event.evaluation_id)
+    return isinstance(event, wire.Inventory) and bool(event.head_candidates)
 
 
 def _handle_client_event(leader: RunLeader, client: int, event: wire.ClientEvent) -> None:
@@ -142,6 +150,8 @@ def _handle_client_event(leader: RunLeader, client: int, event: wire.ClientEvent
             leader.membership.timers.record_problem(client)
             if event.code == error_codes.PASS_MISMATCH and leader.reports.allow_new_attempt(client):
                 leader.discard_speculation()
+        case wire.ValidationReply() if leader.lookahead.validation.handle_reply(client, event):
+            pass
         case wire.ValidationReply() if leader.evaluation and leader.evaluation.expects_reply(client, event):
             if problem := leader.evaluation.handle_client_reply(client, event):
                 leader.membership.report_problem(client, problem.detail, problem.is_outage)

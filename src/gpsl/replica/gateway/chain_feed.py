@@ -81,7 +81,7 @@ class ChainFeed:
     def take_weights_proof(self, peer: Peer, version: int) -> list[Message]:
         """Like `take_updates`, but `peer` can then check the weights of `version` after any further links."""
         messages = self.take_updates(peer)
-        if version in peer.proven_versions or self.is_damaged:
+        if version in peer.proven_versions or self.is_damaged or not self.link_count:
             return messages
         peer.proven_versions = (version, *peer.proven_versions)[:MAX_PROVEN_VERSIONS]
         if version >= self.first_retained_index:

@@ -28,11 +28,16 @@ from gpsl.replica.gateway.pacing import Flow, Pacer, Priority
 from gpsl.replica.gateway.package_server import BlobRangeReader, PackageServer
 from gpsl.replica.gateway.peer import Channel, Peer
 from gpsl.replica.gateway.revocation_exchange import RevocationExchange
+from gpsl.replica.gateway.store.blocks import BlockStorage
+from gpsl.replica.gateway.store.peer_links import DialPeer
+from gpsl.replica.gateway.store.relay import StoreRelay
 from gpsl.replica.gateway.traffic import TrafficMeter
 from gpsl.replica.gateway.warm_up import WarmUpQueue
 from gpsl.replica.gateway.window_relay import WindowRelay
 from gpsl.replica.gateway.windows import InvalidReplyError
 from gpsl.replica.messages import gateway_messages as local
+from gpsl.replica.messages.copy_messages import CopyRequest
+from gpsl.replica.messages.store_messages import StoreCommand
 from gpsl.source_code import describe_code_difference
 from gpsl.transport.arena import SharedMemory
 from gpsl.transport.framing import UnknownMessage
@@ -56,6 +61,8 @@ class Gateway:
         signer: RevocationSigner | None = None,
         read_blob_range: BlobRangeReader | None = None,
         timers: Timers | None = None,
+        storage: BlockStorage | None = None,
+        dial_peer: DialPeer = lambda *_: None,
     ) -> None:
         self._emit = emit
         self._packages = PackageServer(emit, read_blob_range)
@@ -65,6 +72,9 @@ class Gateway:
         self._chain = ChainFeed(open_chain, self._handle_chain_damage)
         self._history = timers and HistoryQueue(self._chain, timers)
         self._relay = WindowRelay(emit, arena, self._chain, self._find_responsive_session)
+        self._store = storage and StoreRelay(
+            emit, storage, arena, self._chain, self._find_responsive_session, dial_peer
+        )
         self._connection_ids = itertools.count()
         self._batch_count = 0
         self._warm_up = WarmUpQueue()
@@ -99,6 +109,7 @@ class Gateway:
             self._report_problem(peer, frame_error)
         self._peers.pop(peer.connection_id, None)
         self._packages.end_download(peer)
+        self._cancel_row_requests(peer)
         if peer.flow:
             peer.flow.close()
             self._warm_up.remove_peer(peer)
@@ -136,8 +147,11 @@ class Gateway:
             self._emit(local.Contact(contacts, queued_clients, self.heartbeat_interval_s))
 
     def handle_peer_message(
-        self, peer: Peer, message: wire.ClientMessage | operator_messages.FromOperator
+        self, peer: Peer, message: wire.ClientMessage | operator_messages.FromOperator | CopyRequest
     ) -> None:
+        if isinstance(message, CopyRequest) and self._store:
+            self._store.peers.handle_request(peer, message)
+            return
         if peer.client is not None and not peer.is_expiry_reported:
             # Not at admission: `gpsl client --check` sends only `Hello`, maybe with a bundle not yet in use.
             peer.is_expiry_reported = True
@@ -147,6 +161,8 @@ class Gateway:
         peer.has_complete_message |= not isinstance(
             message, wire.ActivationRows | wire.Pong | wire.UploadOffer | HistoryRequest
         )
+        if isinstance(message, wire.Problem | wire.Leave):
+            self._cancel_row_requests(peer)
         if not peer.has_sent_hello:
             self._handle_hello(peer, message)
         elif isinstance(message, UnknownMessage) and message.name in _OPERATOR_TAGS:
@@ -183,6 +199,8 @@ class Gateway:
                     self._relay.handle_reply(peer, peer.client, message)
                 elif isinstance(message, HistoryRequest) and self._history:
                     self._history.add_request(peer, message.first_index)
+                elif isinstance(message, wire.RowReply) and self._store:
+                    self._store.uploads.handle_reply(peer, message)
                 elif isinstance(message, wire.ClientEvent):
                     self._emit(local.FromClient(peer.client, message))
             except InvalidReplyError as error:
@@ -202,6 +220,8 @@ class Gateway:
                 self._relay.masking_keys |= command.keys
             case local.Barrier():
                 self._relay.release_spans(command.released_offsets)
+                if self._store:
+                    self._store.fills.release_spans(command.released_offsets)
                 self._emit(local.BarrierPassed(command.barrier_id))
             case local.ChainExtended():
                 self._set_link_count(command.link_count)
@@ -251,6 +271,12 @@ class Gateway:
             case local.Resignation():
                 self._end_sessions()
                 self._leadership = None
+            case _ if isinstance(command, StoreCommand) and self._store:
+                self._store.handle_command(command, self._batch_count)
+
+    def _cancel_row_requests(self, peer: Peer) -> None:
+        if self._store:
+            self._store.uploads.cancel_requests(peer)
 
     def _handle_problem(self, peer: Peer, problem: wire.Problem) -> None:
         self._packages.end_download(peer)
@@ -282,6 +308,7 @@ class Gateway:
     def _end_sessions(self) -> None:
         self._packages.set_package(None)
         for peer in self._sessions.values():
+            self._cancel_row_requests(peer)
             if peer.flow:
                 peer.flow.cancel_transfers()
             if self._history:
@@ -303,6 +330,8 @@ class Gateway:
 
     def _update_roster(self, roster: local.Roster) -> None:
         previous_replicas, self._roster = self._roster.replicas, roster
+        if self._store:
+            self._store.peers.replicas = roster.replicas
         self._client_indices = {client.name: index for index, client in enumerate(roster.clients)}
         for peer in list(self._peers.values()):
             if peer.client is not None and roster.replicas != previous_replicas:

@@ -24,8 +24,13 @@ from gpsl.replica.gateway.event_buffer import EventBuffer
 from gpsl.replica.gateway.history_queue import Timers
 from gpsl.replica.gateway.pacing import Pacer
 from gpsl.replica.gateway.peer import Peer
+from gpsl.replica.gateway.store.blocks import BlockStorage
+from gpsl.replica.gateway.store.dialing import PeerDialer
+from gpsl.replica.gateway.store.disk_thread import DiskThread
 from gpsl.replica.messages import gateway_messages as local
+from gpsl.replica.messages.copy_messages import MAX_INVENTORY_BYTES, CopyRequest
 from gpsl.storage.blobs import read_blob_range
+from gpsl.storage.sparse_files import DiskFiles, MemoryFiles
 from gpsl.transport.arena import Arena
 from gpsl.transport.compression import CpuBudget, FrameCodec
 from gpsl.transport.connection import Connection, attach_local_socket
@@ -46,6 +51,7 @@ from gpsl.transport.tls_stream import TlsServerStream
 logger = logging.getLogger(__name__)
 
 _client_decoder = msgspec.msgpack.Decoder(client_messages.ClientMessage)
+_replica_decoder = msgspec.msgpack.Decoder(CopyRequest | client_messages.Hello)
 _operator_decoder = msgspec.msgpack.Decoder(operator_messages.FromOperator)
 
 
@@ -54,6 +60,9 @@ class GatewayConfig(msgspec.Struct):
     bundle_directory: str
     state_directory: str
     arena_descriptor: int
+    prefetch_directory: str
+    row_descriptor: int
+    """Of the memory file for the stored rows that are not on the disk."""
     buffer_descriptor: int = -1
 
 
@@ -80,6 +89,11 @@ async def serve_gateway(config: GatewayConfig, coordinator_socket: socket.socket
         signer,
         read_blob_range=functools.partial(read_blob_range, files.consensus_directory),
         timers=Timers(time.monotonic, loop.call_later),
+        storage=BlockStorage(
+            MemoryFiles(config.row_descriptor),
+            DiskThread(DiskFiles(Path(config.prefetch_directory))).submit_job,
+        ),
+        dial_peer=PeerDialer(credentials).dial_peer,
     )
     timer = HeartbeatTimer(gateway.heartbeat_interval_s, gateway.handle_heartbeat_timer)
     coordinator: Connection = Connection(
@@ -135,6 +149,9 @@ def _accept_connection(
             connection.on_message = BlobTransfers(
                 gateway, peer, emit, files.consensus_directory, authority
             ).handle_message
+        elif identity.role == "replica":
+            connection.decoder = _replica_decoder
+            connection.set_max_frame_bytes(MAX_INVENTORY_BYTES)
         else:
             connection.set_codec(FrameCodec(budget, follows_peer=True))
 

@@ -76,7 +76,7 @@ class GatewayWindow:
             row_type = self.shape.layout.activation
             start = request.first_row + part.first_row
             row_count = min(len(part.activations) // row_type.row_bytes, len(request.offsets) - start)
-            activations = _check_rows("activations", part.activations, row_count, row_type)
+            activations = check_rows("activations", part.activations, row_count, row_type)
             buffer.write_activations(*self._select_used_rows(request, start, activations))
             request.received_rows = part.first_row + row_count
 
@@ -87,10 +87,10 @@ class GatewayWindow:
             raise InvalidReplyError(f"its samples have {reply.layout}, expected {layout}")
         if (buffer := self._get_row_destination(request, reply.first_row)) is None:
             return False
-        activations = _check_rows(
+        activations = check_rows(
             "activations", reply.activations, len(request.offsets) - start, layout.activation
         )
-        labels = _check_rows("labels", reply.labels, len(request.offsets) - request.first_row, layout.label)
+        labels = check_rows("labels", reply.labels, len(request.offsets) - request.first_row, layout.label)
         offsets, labels = self._select_used_rows(request, request.first_row, labels)
         buffer.labels[offsets] = labels
         buffer.write_activations(*self._select_used_rows(request, start, activations))
@@ -153,7 +153,7 @@ def _check_size(name: str, data: memoryview, expected_bytes: int) -> None:
         )
 
 
-def _check_rows(name: str, data: memoryview, row_count: int, row_type: RowType) -> Bytes:
+def check_rows(name: str, data: memoryview, row_count: int, row_type: RowType) -> Bytes:
     row_bytes = row_type.row_bytes
     _check_size(name, data, row_count * row_bytes)
     if row_count and not is_finite(data, row_type):

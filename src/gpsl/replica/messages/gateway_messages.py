@@ -10,6 +10,7 @@ from gpsl.ledger.state import ClientEntry
 from gpsl.protocol import client_messages as wire
 from gpsl.protocol.fixed_point import GradientFormat
 from gpsl.protocol.operator_messages import OperatorReply, OperatorRequest, StartRun
+from gpsl.replica.messages.store_messages import StoreCommand, StoreEvent
 from gpsl.replica.messages.window_buffer import WindowSpan
 from gpsl.settings import ClusterSettings, RunSettings
 from gpsl.transport.framing import Message
@@ -299,6 +300,7 @@ GatewayCommand = (
     | ObserveClients
     | ReportTraffic
     | ReplyToOperator
+    | StoreCommand
 )
 SessionEvent = (
     SessionOpened
@@ -322,6 +324,7 @@ GatewayEvent = (
     | BlobUnreadable
     | ChainDamaged
     | FromOperator
+    | StoreEvent
 )
 
 

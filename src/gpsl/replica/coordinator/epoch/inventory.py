@@ -145,14 +145,20 @@ class InventoryRound:
         )
         head_counts = np.bincount(head, minlength=roster_size).tolist()
         allocations: list[Allocation | None] = [None] * roster_size
-        input_limit = self._compute_limit(entry.input_magnitude for entry in self.inventories.values())
-        label_limit = self._compute_limit(entry.label_magnitude for entry in self.inventories.values())
+        input_limit, label_limit = self.compute_limits()
         for client, inventory in self.inventories.items():
             allocations[client] = build_allocation(
                 self._run, client, self._epoch, inventory, head_counts[client], input_limit, label_limit
             )
         summaries = collect_split_summaries(self.inventories)
         return OpenEpoch(self._epoch, allocations, head.tobytes(), split_summaries=summaries)
+
+    def compute_limits(self) -> tuple[float | None, float | None]:
+        """Return the limits on the inputs and on the labels that follow from the answers so far."""
+        return (
+            self._compute_limit(entry.input_magnitude for entry in self.inventories.values()),
+            self._compute_limit(entry.label_magnitude for entry in self.inventories.values()),
+        )
 
     def _request_inventory(self, client: int) -> None:
         positions = self._tail_positions.get(client, [])
@@ -194,7 +200,9 @@ def build_allocation(
 
 
 def get_current_limits(run: RunState) -> tuple[float | None, float | None]:
-    """Return the limits on the inputs and on the labels in the current epoch."""
+    """Return the limits on the inputs and on the labels in the current epoch, or before the first."""
+    if run.publication and not run.epoch:
+        return run.publication.max_input_magnitude, run.publication.max_label_magnitude
     members = run.epoch.allocations if run.epoch else []
     return (
         next(filter(None, (member.max_input_magnitude for member in members if member)), None),

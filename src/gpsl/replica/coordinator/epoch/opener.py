@@ -14,6 +14,7 @@ from gpsl.protocol import client_messages as wire
 from gpsl.replica.coordinator.environment import Environment
 from gpsl.replica.coordinator.epoch.blocks import propose_blocks
 from gpsl.replica.coordinator.epoch.inventory import InventoryRound, describe_layout_mismatch
+from gpsl.replica.coordinator.epoch.publisher import WeightsPublisher
 from gpsl.replica.coordinator.epoch.recorded_round import RecordedRound
 from gpsl.replica.coordinator.epoch.recorder import InventoryRecorder
 from gpsl.replica.coordinator.membership.departures import Membership
@@ -59,6 +60,7 @@ class EpochOpener:
         self.recorder = InventoryRecorder(proposer, sessions)
         self._blocked_at: float | None = None
         self._needs_recount = False
+        self._publisher = WeightsPublisher(proposer, prepared, environment)
         self._renewed_epoch: int | None = None
         """The last epoch whose suspect recorded inventories were requested again."""
         self._proposer = proposer
@@ -94,7 +96,7 @@ class EpochOpener:
                     "or for `gpsl run stop`"
                 )
                 return
-            if (tail := run.epoch.schedule.select_samples(tail_count)) is None:
+            if (tail := run.select_next_samples(tail_count)) is None:
                 propose_blocks(self._proposer, needs_slots=True)
                 return
         candidates, now = self._membership.get_candidates(), self._environment.get_time()
@@ -184,6 +186,8 @@ class EpochOpener:
         if self.inventory is None:
             return
         self.inventory.timed_out_clients.update(timed_out_clients)
+        if self.initialization is None:
+            self._publisher.request_weights(self.inventory, now)
         interval_s = wire.get_heartbeat_interval_s(self._run.settings.cluster.departure_timeout_s)
         if self._blocked_at is not None and now > self._blocked_at + RECOUNT_HEARTBEATS * interval_s:
             self.inventory = self._blocked_at = None  # Count again: clients may have more samples by now.
@@ -191,6 +195,7 @@ class EpochOpener:
             self._needs_recount = True
 
     def handle_initialized(self, reply: trainer.Initialized) -> None:
+        self._publisher.handle_initialized(reply, self.inventory)
         if self.initialization is None or reply.training_pass != self.initialization.training_pass:
             return
         _, layout, settings, total_steps = self.initialization
@@ -216,7 +221,7 @@ class EpochOpener:
         run = self._run
         if run.epoch is None or run.is_epoch_provisional:
             return True
-        return run.epoch.schedule.select_samples(run.get_remaining_samples()) is not None
+        return run.select_next_samples(run.get_remaining_samples()) is not None
 
     def _check_conflicts(self, inventory: InventoryRound) -> str:
         """Nothing committed shows which of a client's two processes has the right new data."""

@@ -4,7 +4,7 @@ Without a backward phase, training needs a client only for its rows. So that no 
 moment either, a client lists the next epoch as soon as it has uploaded the rows of the previous one.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 
 from gpsl.ledger.commands import Allocation, RecordedInventory, RecordInventory
 from gpsl.protocol.client_messages import Inventory, InventoryRequest
@@ -16,6 +16,8 @@ from gpsl.sampling.boundary import count_boundary_candidates
 MAX_EPOCHS_AHEAD = 4
 """With `max_prefetch_bytes`, and otherwise 1. A sample that a client adds misses at most this many epochs."""
 _ENCODED_CANDIDATE_BYTES = 16
+_POOL_MARGIN = 2
+"""Before all clients have reported, the candidates suffice for a pool this much smaller than its estimate."""
 
 
 class InventoryRecorder:
@@ -35,16 +37,20 @@ class InventoryRecorder:
             self.repeat_request(client)
             return
         tail_count = head_count = 0
-        if run.epoch:
-            schedule = run.epoch.schedule
-            head_count = count_boundary_candidates(
-                previous.sample_count if previous else run.holdings.get(client, 0),
-                int(schedule.sample_counts.sum()),
-                run.settings.training.batch_size,
+        if epoch:
+            sample_count = previous.sample_count if previous else run.holdings.get(client, 0)
+            pool_size = (
+                int(run.epoch.schedule.sample_counts.sum())
+                if run.epoch
+                else run.estimate_pool_size() // _POOL_MARGIN
             )
+            head_count = count_boundary_candidates(sample_count, pool_size, run.settings.training.batch_size)
             # A client without a tail need not have the previous list any more.
-            if previous and (previous.epoch > run.epoch.index or schedule.get_remaining_counts()[client]):
-                tail_count = min(max(head_count, min_tail_count), previous.sample_count)
+            is_next = epoch == run.next_epoch_index
+            if previous and not (
+                run.epoch and is_next and not run.epoch.schedule.get_remaining_counts()[client]
+            ):
+                tail_count = min(max(head_count, min_tail_count), sample_count)
         context = build_split_context(run, client, run.step_count)
         self._requests[client] = InventoryRequest(
             next(self._proposer.ids), epoch, previous, [], context, tail_count, head_count
@@ -63,15 +69,17 @@ class InventoryRecorder:
     def is_requested(self, client: int, epoch: int) -> bool:
         return client in self._requests and self._requests[client].epoch == epoch
 
-    def request_next_inventories(self, has_uploaded_epoch: Callable[[int, int], bool]) -> None:
-        """Ask each connected client that has uploaded its last known epoch for its next inventory."""
+    def request_next_inventories(
+        self, clients: Iterable[int], has_uploaded_epoch: Callable[[int, int], bool]
+    ) -> None:
+        """Ask each of `clients` that has uploaded its last known epoch for its next inventory."""
         run = self.run
-        if run.epoch is None or not run.records_inventories or run.is_finished:
+        if not run.records_inventories or run.is_finished:
             return
         last_epoch = self._find_last_needed_epoch()
-        for client in range(len(self._proposer.proposed.clients)):
+        for client in clients:
             epoch = run.next_epoch_index + len(run.inventories.get(client, ()))
-            if epoch > last_epoch or client not in self._sessions or client in run.departures:
+            if epoch > last_epoch or client in run.departures:
                 continue
             allocation = self._get_allocation(client, epoch - 1)
             if (
@@ -132,13 +140,13 @@ class InventoryRecorder:
 
     def _find_last_needed_epoch(self) -> int:
         run, training = self.run, self.run.settings.training
-        assert run.epoch
         epoch_count = MAX_EPOCHS_AHEAD if training.max_prefetch_bytes else 1
         if training.max_steps:
             row_count = (training.max_steps - run.step_count) * training.batch_size
-            pool_size = max(run.get_pool_size(), 1)
-            epoch_count = min(epoch_count, -((run.get_remaining_samples() - row_count) // pool_size))
-        return min(run.epoch.index + epoch_count, training.epochs)
+            epoch_count = min(
+                epoch_count, -((run.get_remaining_samples() - row_count) // run.estimate_pool_size())
+            )
+        return min(run.next_epoch_index - 1 + epoch_count, training.epochs)
 
 
 def _is_valid(request: InventoryRequest, reply: Inventory) -> bool:

@@ -192,8 +192,14 @@ class Membership:
                 self._returning_clients.remove(client)
                 self._readmit_client(client, on_return, may_reselect=False)
 
-    def check_timeouts(self, now: float, awaited_clients: set[int] | None) -> list[int]:
-        """Depart the clients that timed out, if the guard allows. Return those that had departed before."""
+    def check_timeouts(
+        self, now: float, awaited_clients: set[int] | None, owes_rows: Callable[[int], bool] | None = None
+    ) -> list[int]:
+        """Depart the clients that timed out, if the guard allows. Return those that had departed before.
+
+        `owes_rows` is given while clients upload ahead. Only an awaited client can then time out, and with a
+        disk store, its silence before it was awaited does not count.
+        """
         run, timeout_s = self._run, self._run.settings.cluster.departure_timeout_s
         self.timers.advance_time(now, awaited_clients, timeout_s)
         self.presence.check_silence(self.timers)
@@ -203,9 +209,14 @@ class Membership:
                 np.flatnonzero(run.epoch.schedule.get_remaining_counts()).tolist(), run.deferrals
             )
         timeouts = self.timers.find_timeouts(needed_clients, SUSPECT_FRACTION * timeout_s)
+        if owes_rows:
+            timeouts = {c: t for c, t in timeouts.items() if c in (awaited_clients or ()) or owes_rows(c)}
         suspects = set(filter(run.is_present, timeouts))
         limit_s = get_departure_limit_s(timeout_s)
         expired = {client for client, timeout in timeouts.items() if timeout.elapsed_s >= limit_s}
+        if owes_rows:
+            min_waiting_s = limit_s if run.settings.training.max_prefetch_bytes else 0.0
+            expired &= self.timers.find_awaited_clients(min_waiting_s)
         departed_before, expired = sorted(expired - suspects), expired & suspects
         loss = check_departures(run, suspects) if expired else None
         if loss and not self.guarded_loss:

@@ -7,6 +7,7 @@ Rules:
 - Kept windows lack a client's slots. Shifting their rows would bias later windows, so no return does.
 - A return therefore keeps the planned windows only if every absent client can still return after them,
   within its total in `gpsl.sampling.deferral`.
+- It keeps no window without a backward phase, whose rows any skipped slot would shift.
 """
 
 import itertools
@@ -57,7 +58,7 @@ def plan_keeping_return(run: RunState, client: int, append_block: Callable[[], N
     assert run.epoch
     schedule, steps = run.epoch.schedule, run.list_planned_steps()
     row_count = (steps[-1] - run.step_count) * run.settings.training.batch_size
-    if row_count > MAX_KEPT_ROWS:
+    if row_count > MAX_KEPT_ROWS or not all(window.trains_client for window in run.planned_windows):
         return None
     stop_row = int(schedule.used_counts.sum()) + row_count
     can_return = can_return_after(schedule, row_count)
@@ -107,10 +108,11 @@ def _plan_return(
     assert run.epoch
     schedule, training = run.epoch.schedule, run.settings.training
     cursor, hole_slots = schedule.cursor, b""
-    for start, stop in itertools.pairwise(steps):
-        while (selection := schedule.select_samples((stop - start) * training.batch_size, cursor)) is None:
+    for (start, stop), window in zip(itertools.pairwise(steps), run.planned_windows, strict=False):
+        row_count, skips_slots = (stop - start) * training.batch_size, not window.trains_client
+        while (selection := schedule.select_samples(row_count, cursor, skips_void_slots=skips_slots)) is None:
             append_block()
-        if len(selection.hole_offsets):
+        if len(selection.hole_offsets) and not skips_slots:
             hole_slots += (
                 schedule.find_hole_slots(client, len(selection.clients), cursor).astype(INDEX_DTYPE).tobytes()
             )

@@ -39,6 +39,8 @@ MAX_ATTEMPTS_FOR_CHANGED_SAMPLES = 3
 MAX_COINCIDENTAL_RANGE = 16
 """Among many scattered corrupt samples, this many may be adjacent by chance."""
 
+Burst = local.UnreadableResult | wire.RowFailure
+
 
 @dataclasses.dataclass
 class _HeldReport:
@@ -61,7 +63,7 @@ class _PersistentBursts:
     ranges: set[tuple[int, int]] = dataclasses.field(default_factory=set)
     is_scattered: bool = False
 
-    def add_burst(self, event: local.UnreadableResult) -> None:
+    def add_burst(self, event: Burst) -> None:
         # A burst's size is an estimate, which varies between requests.
         self.max_size = max(self.max_size, 2 * event.burst_size + ALLOWED_UNREADABLE_SAMPLES)
         self.ranges.update(event.burst_ranges)
@@ -69,7 +71,7 @@ class _PersistentBursts:
             event.burst_size > sum(stop - start for start, stop in self.ranges) or not event.burst_ranges
         )
 
-    def contains_burst(self, event: local.UnreadableResult) -> bool:
+    def contains_burst(self, event: Burst) -> bool:
         return event.burst_size <= self.max_size and (
             all(map(self._contains_range, event.burst_ranges)) if event.burst_ranges else self.is_scattered
         )
@@ -124,7 +126,8 @@ class SampleReports:
     def get_outlier_clients(self) -> list[int]:
         return sorted({client for (client, _), held in self._held.items() if held.has_outlier})
 
-    def handle_tick(self, pipeline: Pipeline, now: float) -> None:
+    def handle_tick(self, pipeline: Pipeline, now: float) -> dict[int, bool]:
+        """Repeat the due requests of held reports. Map their clients to whether they must read again."""
         self._held = {
             (client, index): held
             for (client, index), held in self._held.items()
@@ -132,12 +135,26 @@ class SampleReports:
             and held.window.state is held.state
             and client in held.window.missing_clients
         }
+        released_clients = set()
         for (client, _), held in self._held.items():
             if held.awaits_evaluation and not self._run.is_evaluation_due(held.window.spec.completed_steps):
                 held.awaits_evaluation, self._retry_times[client] = False, now
-        for client in [client for client, time in self._retry_times.items() if time <= now]:
+                released_clients.add(client)
+        clients = [client for client, time in self._retry_times.items() if time <= now]
+        for client in clients:
             del self._retry_times[client]
             pipeline.requests.repeat_requests(client)
+        return {client: client not in released_clients for client in clients}
+
+    def judge_burst(self, window: Window | None, client: int, burst: Burst, now: float) -> bool:
+        """Return whether the unreadable samples may be dropped. If they may be an outage, hold `window`."""
+        if not self._is_outage(window, client, burst):
+            return True
+        if window:
+            detail = f"at least {burst.burst_size} of its samples are unreadable ({burst.detail}); retrying"
+            self._report_problem(client, detail, is_outage=True)
+            self._hold_report(window, client, now, is_outage=True)
+        return False
 
     def handle_unreadable_samples(
         self, pipeline: Pipeline, event: local.UnreadableResult, now: float
@@ -148,10 +165,7 @@ class SampleReports:
         run = self._run
         keys = [(window.spec.window, positions[row]) for row in event.rows]
         is_confirmed = self._arbiter.confirm_unreadable_samples(client, keys)
-        if self._is_outage(window, event):
-            detail = f"at least {event.burst_size} of its samples are unreadable ({event.detail}); retrying"
-            self._report_problem(client, detail, is_outage=True)
-            self._hold_report(window, client, now, is_outage=True)
+        if not self.judge_burst(window, client, event, now):
             return
         if (seals := self._changes.seals).is_exposed(window.spec.window):
             self._report_problem(client, f"a sealed sample is unreadable ({event.detail})", is_outage=True)
@@ -204,12 +218,21 @@ class SampleReports:
     ) -> None:
         window = pipeline.get_window(report.attempt, report.window)
         if window and client in window.missing_clients:
-            detail = (
-                f"its {report.quantity} reach up to {report.magnitude:.3g}, above the limit of "
-                f"{report.limit:.3g} (max_input_ratio times the median client's)"
-            )
-            self._report_problem(client, detail, is_outage=False)
-            self._hold_report(window, client, now).has_outlier = True
+            self.hold_outlier(window, client, report, now)
+
+    def hold_outlier(self, window: Window, client: int, report: wire.InputOutlier, now: float) -> None:
+        detail = (
+            f"its {report.quantity} reach up to {report.magnitude:.3g}, above the limit of "
+            f"{report.limit:.3g} (max_input_ratio times the median client's)"
+        )
+        self._report_problem(client, detail, is_outage=False)
+        if not window.spec.trains_client:  # The client uploads nothing, so it cannot renew its other reports.
+            self._held = {
+                key: held
+                for key, held in self._held.items()
+                if key[0] != client or held.window.spec.trains_client or held.window.stored_rows.is_filled
+            }
+        self._hold_report(window, client, now).has_outlier = True
 
     def _drop_samples(self, first_window: int = -1) -> None:
         run, head_error = self._run, self._head_error
@@ -219,7 +242,8 @@ class SampleReports:
                 run.epoch
                 and run.epoch.schedule.is_active[client]
                 and window.spec.window >= run.window_count  # Or else a repeated request has read the sample.
-                and window.rows.computes_sample(client, position)
+                and window.needs_sample(client, position)
+                and not run.epoch.schedule.is_unreadable(client, position)
             ):
                 groups.setdefault((client, detail), set()).add(position)
         self.errors, self._head_error = {}, None
@@ -229,12 +253,12 @@ class SampleReports:
         if head_error and run.opening:
             self._changes.propose_change(head_error)
 
-    def _is_outage(self, window: Window, event: local.UnreadableResult) -> bool:
-        client, bursts = event.client, self._persistent_bursts[event.client]
+    def _is_outage(self, window: Window | None, client: int, event: Burst) -> bool:
+        bursts = self._persistent_bursts[client]
         accepted_count = self._run.accepted_unreadable_counts.get(client, 0)
         if event.burst_size <= accepted_count or bursts.contains_burst(event):
             return False
-        held = self._held.get((client, window.spec.window))
+        held = self._held.get((client, window.spec.window)) if window else None
         if held is None or held.outage_duration_s < self._timeout_s:
             return True
         bursts.add_burst(event)

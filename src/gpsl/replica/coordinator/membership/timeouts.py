@@ -154,6 +154,12 @@ class ClientTimers:
         else:
             self._waits.start_times = {c: start_times.get(c, self._elapsed_s) for c in awaited_clients}
 
+    def find_awaited_clients(self, min_duration_s: float) -> set[int]:
+        """Return the clients that are awaited now, and have been for `min_duration_s` without progress."""
+        return self._waits.start_times.keys() & self._waits.find_expired_clients(
+            self._elapsed_s, min_duration_s
+        )
+
     def find_silent_clients(self, clients: Iterable[int], timeout_s: float) -> list[int]:
         """Return those that have been both awaited and without contact for `timeout_s`."""
         now = self._elapsed_s
@@ -168,9 +174,9 @@ class ClientTimers:
             silent_s = self._silence.get_elapsed_s(client, now)
             waiting_s = self._waits.get_elapsed_s(client, now) if client in self._waits.start_times else 0.0
             if max(silent_s, waiting_s) >= timeout_s:
-                reason: Literal["no_contact", "no_progress"] = (
-                    "no_contact" if silent_s >= timeout_s else "no_progress"
-                )
+                # A client that fell silent upon a request has its last contact reported after that request.
+                is_silent = silent_s >= timeout_s - 2 * get_heartbeat_interval_s(timeout_s)
+                reason: Literal["no_contact", "no_progress"] = "no_contact" if is_silent else "no_progress"
                 timeouts[client] = Timeout(reason, max(silent_s, waiting_s))
         return timeouts
 

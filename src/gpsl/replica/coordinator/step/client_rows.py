@@ -22,8 +22,9 @@ _NO_CHECKSUMS = PassChecksums()
 class ClientRows:
     """The trainer sees rows in slot order. A client sees its own slots, and then its substitutes."""
 
-    def __init__(self, selection: Selection) -> None:
-        self.assignments = _assign_rows(selection)
+    def __init__(self, selection: Selection | None) -> None:
+        """`selection` is None if the row store supplies the rows."""
+        self.assignments = _assign_rows(selection) if selection else {}
         """Each participant's rows, in client order."""
         self._requests = dict(self.assignments)
         """Each client's last revision."""

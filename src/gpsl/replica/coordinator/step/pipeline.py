@@ -4,7 +4,7 @@ Rules:
 - A window opens when the committed state has planned it and holds its slots.
 - Windows train in order, once all their activations are in, and update in order, once all their weight
   gradients and the key of their sum are in (`seals.py`). Who answers first never matters.
-  A window without a backward phase needs no gradients.
+  A window without a backward phase needs no gradients, and gets its rows from the `Prefetcher`.
 - A window waits for its span of the arena, if the spans of earlier ones leave no room.
 - A window beyond the limits of a deferral does not train.
 - A reply counts only for the attempt that requested it.
@@ -24,6 +24,8 @@ from gpsl.protocol.client_messages import WindowSpec
 from gpsl.protocol.fixed_point import GradientFormat
 from gpsl.replica.coordinator.environment import Environment, broadcast_command
 from gpsl.replica.coordinator.membership.sessions import Sessions
+from gpsl.replica.coordinator.prefetch.store import MAX_OPEN_WINDOWS
+from gpsl.replica.coordinator.prefetch.weights import has_final_weights
 from gpsl.replica.coordinator.step.spans import Spans
 from gpsl.replica.coordinator.step.upcoming_rows import MAX_PREDICTED_STEPS, find_upcoming_rows
 from gpsl.replica.coordinator.step.window import Window, has_same_rows
@@ -72,6 +74,8 @@ class Pipeline:
         """The epoch's usable samples after `cursor`, which is the end of the last opened window."""
         self.is_boundary = run.opening is not None
         self.needs_slots = False
+        self.store_bytes = 0
+        """The part of `max_in_flight_bytes` that the row store uses."""
         self._awaits_silent_client = False
         self._is_training_suspended = False
         self._has_stale_cursor = False
@@ -114,6 +118,10 @@ class Pipeline:
     @property
     def is_training_suspended(self) -> bool:
         return self._is_training_suspended
+
+    @property
+    def has_stale_cursor(self) -> bool:
+        return self._has_stale_cursor
 
     @property
     def is_updating(self) -> bool:
@@ -268,6 +276,8 @@ class Pipeline:
             window.requested_at,
             reply.schedule,
             planned_steps,
+            row_checksum=None if window.spec.trains_client else window.stored_rows.checksum,
+            skips_void_slots=not window.spec.trains_client,
         )
 
     def retain_weights(self, digests: Iterable[bytes]) -> None:
@@ -326,7 +336,7 @@ class Pipeline:
             MAX_PREDICTED_STEPS,
             (run.pause_step or sys.maxsize) - self._opened_steps,
         )
-        if step_count > 0 and (selection := self._select_samples(step_count)):
+        if step_count > 0 and (selection := self._select_samples(step_count, self._run.planned_windows[-1])):
             clients = window.rows.assignments
             window.upcoming_rows = find_upcoming_rows(selection, self._next_to_open, batch_size, clients)
 
@@ -357,7 +367,9 @@ class Pipeline:
             return False
         if self._run.is_evaluation_due(window.spec.completed_steps):
             return False
-        return not (self._awaits_silent_client and window.is_paced and window.spec.trains_client)
+        if not window.spec.trains_client:
+            return window.stored_rows.is_filled
+        return not (self._awaits_silent_client and window.is_paced)
 
     def _get_max_step_count(self, completed_steps: int, remaining_samples: int) -> int:
         """Return the most steps that the window after `completed_steps` can have in this attempt."""
@@ -399,7 +411,7 @@ class Pipeline:
             step_count = self._get_step_count(plan, completed_steps, remaining_samples)
             if window and (step_count, plan.trains_client) != (window.step_count, window.spec.trains_client):
                 break
-            selection = self._select_samples(step_count)
+            selection = self._select_samples(step_count, plan)
             if selection is None or self._has_withdrawn_client(selection, completed_steps):
                 break
             selections[index] = self.cursor, selection
@@ -418,6 +430,7 @@ class Pipeline:
         """Its spans are released with the attempt."""
         del self.windows[window.spec.window]
         window.rows.assignments.clear()
+        window.stored_rows.discard_plan()
         self._is_truncated = True
         self._next_to_open = min(self._next_to_open, window.spec.window)
 
@@ -426,7 +439,7 @@ class Pipeline:
         if plan is None or self._has_stale_cursor or not self._has_next_window() or self._is_paced():
             return False
         step_count = self._get_step_count(plan, self._opened_steps, self.remaining_samples)
-        start, selection = self.cursor, self._select_samples(step_count)
+        start, selection = self.cursor, self._select_samples(step_count, plan)
         self.needs_slots = selection is None
         if selection is None:
             return False
@@ -464,7 +477,8 @@ class Pipeline:
         self.windows[spec.window] = window
         self._next_to_open += 1
         self._opened_steps += step_count
-        self.requests.request_rows(window)
+        if plan.trains_client:
+            self.requests.request_rows(window)
         return True
 
     def _allocate_gradient_span(self, window: Window) -> None:
@@ -485,12 +499,16 @@ class Pipeline:
         shape = WindowShape(self._layout, row_count, sum_count, self._gradient_format.encoded_bytes)
         uncommitted_count = self._next_to_open + 1 - self._run.window_count
         limit_bytes = (
-            self._run.settings.training.max_in_flight_bytes - uncommitted_count * self._snapshot_bytes
+            self._run.settings.training.max_in_flight_bytes
+            - self.store_bytes
+            - uncommitted_count * self._snapshot_bytes
         )
         offset = self._spans.allocate_span(self.training_pass, sum(shape.region_bytes), limit_bytes)
         return None if offset is None else WindowSpan(offset, shape)
 
     def _is_paced(self) -> bool:
+        if has_final_weights(self._run):  # The row store, and not the depth, absorbs the stalls.
+            return len(self.windows) >= MAX_OPEN_WINDOWS
         windows = [window for window in self.windows.values() if window.state is WindowState.COLLECTING_ROWS]
         unanswered_bytes = sum(
             len(window.missing_clients) * max(MIN_REQUEST_BYTES, len(window.weights) * window.has_new_weights)
@@ -501,7 +519,8 @@ class Pipeline:
             and self._environment.get_time() < windows[-1].requested_at + MAX_PACING_DELAY_S
         )
 
-    def _select_samples(self, step_count: int) -> Selection | None:
+    def _select_samples(self, step_count: int, plan: PlannedWindow) -> Selection | None:
         if self.is_boundary:
             return self._run.select_boundary_samples()
-        return self._schedule.select_samples(step_count * self._run.settings.training.batch_size, self.cursor)
+        row_count = step_count * self._run.settings.training.batch_size
+        return self._schedule.select_samples(row_count, self.cursor, skips_void_slots=not plan.trains_client)

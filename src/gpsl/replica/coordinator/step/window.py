@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from gpsl.ledger.commands import SealWindow
 from gpsl.protocol.client_messages import UpcomingRows, WindowSpec, needs_pacing
 from gpsl.protocol.fixed_point import GradientFormat
+from gpsl.replica.coordinator.prefetch.stored_rows import StoredRows
 from gpsl.replica.coordinator.step.client_rows import ClientRows
 from gpsl.replica.coordinator.step.window_state import (
     WindowEvent,
@@ -43,7 +44,9 @@ class Window:
         self._state = WindowState.COLLECTING_ROWS
         self.phase_started_at = requested_at
         """When the rows or, after training, the weight gradients were requested."""
-        self.rows = ClientRows(selection)
+        self.rows = ClientRows(selection if spec.trains_client else None)
+        self.stored_rows = StoredRows()
+        """Used instead of `rows` if the window has no backward phase."""
         self._missing_gradients: set[int] = set()
         self.summing_gateways: set[int] = set()
         self.upcoming_rows: dict[int, UpcomingRows] = {}
@@ -63,7 +66,7 @@ class Window:
     @property
     def missing_clients(self) -> set[int]:
         """The clients whose rows or weight gradients the window awaits."""
-        return self.rows.missing_clients or self._missing_gradients
+        return self.rows.missing_clients or self.stored_rows.missing_clients or self._missing_gradients
 
     @property
     def hole_offsets(self) -> bytes:
@@ -72,8 +75,16 @@ class Window:
     def uses_sample(self, client: int, position: int) -> bool:
         return bool(position in self.selection.positions[self.selection.clients == client])
 
+    def needs_sample(self, client: int, position: int) -> bool:
+        """Return whether the window cannot train while that sample is unreadable."""
+        if self.spec.trains_client:
+            return self.rows.computes_sample(client, position)
+        return client in self.stored_rows.unreadable_offsets and self.uses_sample(client, position)
+
     def get_requested_positions(self, client: int, revision: int) -> list[int]:
         """Return an empty list unless the window awaits a reply to that revision."""
+        if client in self.stored_rows.missing_clients:
+            return list(map(int, self.selection.positions[self.selection.clients == client]))
         return self.rows.get_requested_positions(client, revision) if client in self.missing_clients else []
 
     def apply_event(self, event: WindowEvent) -> None:
@@ -113,6 +124,8 @@ class Window:
         self.summing_gateways, self._missing_gradients, self.sum_key = set(), set(), b""
         if self.spec.trains_client:
             self.rows.repeat_requests(keeps_rows=self.span.gradient_offset is not None)
+        else:
+            self.stored_rows.discard_plan()  # The store may have lost a row to a change of its sample.
 
     def revise_rows(self, start: Cursor, selection: Selection, is_active: Array) -> set[int] | None:
         """Adopt `selection`. Return the clients whose requests are void, or None if no row has changed."""
@@ -124,7 +137,10 @@ class Window:
         if is_unchanged:
             return None
         assert self._state is WindowState.COLLECTING_ROWS, "the rows of a trained window do not change"
-        self.rows.revise_requests(selection, absent_clients)
+        if self.spec.trains_client:
+            self.rows.revise_requests(selection, absent_clients)
+        else:
+            self.stored_rows.discard_plan()
         return absent_clients | self.rows.revised_clients
 
     def _select_key_holder(self, is_pipelined: bool) -> int:

@@ -82,6 +82,8 @@ class WindowRequests:
 
     def _send_window(self, window: Window, clients: set[int]) -> None:
         """A client may have lost a request whose rows the span holds, and needs it for the backward pass."""
+        if not window.spec.trains_client:
+            return
         clients = clients - self._new_sessions
         missing_clients = clients & window.missing_clients
         if window.state not in (WindowState.COLLECTING_ROWS, WindowState.TRAINING):
@@ -89,10 +91,9 @@ class WindowRequests:
             self._send_backward(window, missing_clients)
             return
         self._send_forward(window, missing_clients, needs_rows=True)
-        if window.spec.trains_client:
-            self._send_forward(
-                window, window.rows.assignments.keys() & clients - missing_clients, needs_rows=False
-            )
+        self._send_forward(
+            window, window.rows.assignments.keys() & clients - missing_clients, needs_rows=False
+        )
 
     def _send_forward(self, window: Window, clients: Iterable[int], needs_rows: bool) -> None:
         for gateway, group in self._sessions.group_by_gateway(clients).items():

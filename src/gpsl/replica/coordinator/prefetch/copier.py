@@ -1,0 +1,261 @@
+"""Keeps a copy of a disk store on one follower, the *backup*, in every role and without I/O.
+
+Rules:
+- The leader and each follower exchange inventories of their stores, and the leader names the backup.
+- The backup fetches what the leader has. The leader fetches what any follower has, so a new leader or a
+  damaged file needs no client.
+- A client's rows are taken only from an inventory that is newer than the last ledger entry which has
+  withdrawn any of them.
+"""
+
+import dataclasses
+from collections.abc import Iterator, Sequence
+from typing import NamedTuple
+
+import msgspec
+
+from gpsl.ledger.run_state import RunState
+from gpsl.ledger.state import ClusterState
+from gpsl.replica.coordinator.environment import Environment, broadcast_command
+from gpsl.replica.coordinator.prefetch.intervals import IntervalSet
+from gpsl.replica.coordinator.prefetch.store import RowStore, Transfer, TransferEvent
+from gpsl.replica.coordinator.prefetch.streams import Stream, StreamKey, find_allocation
+from gpsl.replica.coordinator.prefetch.weights import has_final_weights
+from gpsl.replica.messages import store_messages as local
+from gpsl.replica.messages.row_blocks import BlockRange, StreamFile
+
+INVENTORY_INTERVAL_S = 1.0
+PEER_TIMEOUT_S = 5.0
+"""A peer that has sent no inventory for this long is no source and no backup."""
+FETCH_TIMEOUT_S = 60.0
+MIN_RETRY_DELAY_S, MAX_RETRY_DELAY_S = 0.5, 60.0
+MAX_FETCH_BYTES = 2**21
+MAX_TRANSIT_BYTES = 2**25
+"""Of the background copy. It bounds the queue that heartbeats and model states share with it."""
+
+
+class StreamCopy(msgspec.Struct, array_like=True, gc=False):
+    key: StreamKey
+    file: StreamFile
+    bounds: list[int]
+    """Of the `IntervalSet` of its stored blocks."""
+    uses_disk: bool
+    uses_memory: bool
+
+
+class StoreInventory(msgspec.Struct, array_like=True):
+    run_id: bytes
+    applied_index: int
+    byte_count: int
+    has_disk_problem: bool
+    streams: list[StreamCopy]
+    """The leader lists them only for its backup."""
+    backup_id: int | None
+    weights_id: bytes
+    """The leader's `RowStore.weights_id`."""
+
+
+@dataclasses.dataclass
+class _Peer:
+    inventory: StoreInventory
+    streams: dict[StreamKey, StreamCopy] = dataclasses.field(default_factory=dict)
+    heard_at: float = 0.0
+    retry_time: float = 0.0
+    retry_delay_s: float = MIN_RETRY_DELAY_S
+
+
+class _Fetch(NamedTuple):
+    replica_id: int
+    transfer: Transfer
+    source_key: bytes
+    byte_count: int
+    started_at: float
+
+
+class RowCopier:
+    def __init__(
+        self, replica_id: int, state: ClusterState, store: RowStore, environment: Environment
+    ) -> None:
+        self.backup_id: int | None = None
+        self._replica_id = replica_id
+        self._leader_id: int | None = None
+        self._state = state
+        self._store = store
+        self._environment = environment
+        self._peers: dict[int, _Peer] = {}
+        self._fetches: dict[int, _Fetch] = {}
+        self._transit_bytes = 0
+        self._queue: dict[StreamKey, None] = {}
+        """The streams of which a peer may have more, in the order of their turns."""
+        self._inventory_time = 0.0
+
+    @property
+    def backup_bytes(self) -> int:
+        """On the leader, the size of the backup's store."""
+        peer = None if self.backup_id is None else self._peers.get(self.backup_id)
+        return peer.inventory.byte_count if peer else 0
+
+    def handle_tick(self, leader_id: int | None, voter_ids: Sequence[int]) -> None:
+        run, now = self._state.run, self._environment.get_time()
+        lost_ids = {
+            replica_id for replica_id, peer in self._peers.items() if now > peer.heard_at + PEER_TIMEOUT_S
+        }
+        lost_ids.update(f.replica_id for f in self._fetches.values() if now > f.started_at + FETCH_TIMEOUT_S)
+        if leader_id != self._leader_id:
+            lost_ids.update(self._peers.keys() & {self._leader_id})  # Its machine may be gone.
+            self._leader_id, self.backup_id, self._inventory_time = leader_id, None, now
+        for replica_id in sorted(lost_ids):
+            self._peers.pop(replica_id, None)
+            broadcast_command(self._environment, local.CloseLink(replica_id))
+        if run is None or not _needs_copy(run):
+            return
+        if not _may_store_rows(run):
+            if leader_id != self._replica_id:
+                self._store.select_weights(b"")
+        elif leader_id is not None and now >= self._inventory_time:
+            self._inventory_time = now + INVENTORY_INTERVAL_S
+            if leader_id == self._replica_id:
+                self._choose_backup(voter_ids)
+            for replica_id in voter_ids if leader_id == self._replica_id else [leader_id]:
+                if replica_id != self._replica_id:
+                    self._send_inventory(run.run_id, replica_id)
+
+    def handle_inventory(self, event: local.InventoryReceived) -> None:
+        inventory, run = msgspec.msgpack.decode(event.payload, type=StoreInventory), self._state.run
+        if run is None or inventory.run_id != run.run_id:
+            return
+        peer = self._peers.setdefault(event.replica_id, _Peer(inventory))
+        peer.inventory, peer.heard_at = inventory, self._environment.get_time()
+        peer.streams = {copy.key: copy for copy in inventory.streams}
+        self._queue |= dict.fromkeys(peer.streams)
+        if event.replica_id == self._leader_id:
+            self.backup_id = inventory.backup_id
+            if inventory.weights_id and _may_store_rows(run):
+                self._store.select_weights(inventory.weights_id)
+
+    def handle_transfer_event(self, event: TransferEvent) -> None:
+        """Call this after the store has handled `event`."""
+        if (fetch := self._fetches.get(event.transfer_id)) is None or not fetch.transfer.has_ended:
+            return
+        self._transit_bytes -= self._fetches.pop(event.transfer_id).byte_count
+        peer, now = self._peers.get(fetch.replica_id), self._environment.get_time()
+        if isinstance(event, local.TransferAborted) and event.failure:
+            stream, blocks = fetch.transfer.stream, fetch.transfer.destination
+            # The first blocks may only have committed since the inventory, so later ones get another try.
+            failed_block = stream.stored.find_next_gap(blocks.start)
+            self._exclude_blocks(stream, fetch.source_key, failed_block, failed_block + 1)
+            self._queue[stream.key] = None
+        elif peer and isinstance(event, local.BlocksStored):
+            peer.retry_delay_s = MIN_RETRY_DELAY_S
+        elif peer and now >= peer.retry_time:
+            peer.retry_time = now + peer.retry_delay_s
+            peer.retry_delay_s = min(2 * peer.retry_delay_s, MAX_RETRY_DELAY_S)
+
+    def exclude_copies(self, stream: Stream, start: int, stop: int) -> None:
+        """Take these blocks only from their client."""
+        for peer in self._peers.values():
+            if copy := peer.streams.get(stream.key):
+                self._exclude_blocks(stream, copy.file.key, start, stop)
+
+    def skip_copied_blocks(self, stream: Stream, start: int) -> int:
+        """Return the first block from `start` on that is neither reserved nor available from a peer."""
+        if not self._peers:
+            return start
+        covered = IntervalSet(stream.reserved.bounds)
+        for _, source in self._iterate_sources(stream, start, stream.block_count):
+            covered.add_interval(source.start, source.stop)
+        return covered.find_next_gap(start)
+
+    def fetch_required_blocks(self, stream: Stream, start: int, stop: int) -> None:
+        """Fetch those of the blocks that a peer has, whatever the store's size."""
+        while self._peers and self._fetch_first_blocks(stream, start, stop, MAX_FETCH_BYTES):
+            pass
+
+    def process_changes(self) -> None:
+        run, store = self._state.run, self._store
+        if run is None or not _needs_copy(run) or self._replica_id not in (self._leader_id, self.backup_id):
+            return
+        while self._queue and store.weights_id and self._transit_bytes < MAX_TRANSIT_BYTES:
+            if (free_bytes := store.count_free_bytes()) < store.block_format.stored_bytes:
+                return
+            del self._queue[key := next(iter(self._queue))]
+            if key.weights_id == store.weights_id and (allocation := find_allocation(run, key)):
+                stream, max_bytes = store.open_stream(key, allocation), min(free_bytes, MAX_FETCH_BYTES)
+                if self._fetch_first_blocks(stream, stream.first_block, stream.block_count, max_bytes):
+                    self._queue[key] = None
+
+    def _choose_backup(self, voter_ids: Sequence[int]) -> None:
+        def rank_peer(replica_id: int) -> tuple[bool, int, bool]:
+            inventory = self._peers[replica_id].inventory
+            return not inventory.has_disk_problem, inventory.byte_count, replica_id == self.backup_id
+
+        self.backup_id = max(sorted(self._peers.keys() & voter_ids), key=rank_peer, default=None)
+
+    def _send_inventory(self, run_id: bytes, replica_id: int) -> None:
+        store = self._store
+        streams = store.streams.values() if replica_id in (self._leader_id, self.backup_id) else ()
+        copies = [
+            StreamCopy(s.key, s.file, s.stored.bounds, bool(s.on_disk), s.on_disk.bounds != s.reserved.bounds)
+            for s in streams
+            if s.stored
+        ]
+        inventory = StoreInventory(
+            run_id,
+            self._state.applied_index,
+            store.disk_bytes + store.memory_bytes - self._transit_bytes,
+            bool(store.disk_problem),
+            copies,
+            self.backup_id,
+            store.weights_id,
+        )
+        gateway = replica_id % self._environment.gateway_count
+        self._environment.send_to_gateway(
+            gateway, local.SendInventory(replica_id, msgspec.msgpack.encode(inventory))
+        )
+
+    def _exclude_blocks(self, stream: Stream, source_key: bytes, start: int, stop: int) -> None:
+        stream.excluded_copies.setdefault(source_key, IntervalSet()).add_interval(start, stop)
+
+    def _iterate_sources(self, stream: Stream, start: int, stop: int) -> Iterator[tuple[int, BlockRange]]:
+        """Yield each peer's id with each range of the unreserved blocks that it may supply."""
+        now, min_index = self._environment.get_time(), self._store.get_withdrawal_index(stream.key.client)
+        for replica_id, peer in self._peers.items():
+            copy = peer.streams.get(stream.key)
+            if copy and peer.inventory.applied_index >= min_index and now >= peer.retry_time:
+                blocks = IntervalSet(copy.bounds)
+                for others in (stream.reserved, stream.excluded_copies.get(copy.file.key)):
+                    for interval in others.list_intervals(start, stop) if others else ():
+                        blocks.remove_interval(*interval)
+                for interval in blocks.list_intervals(start, stop):
+                    yield replica_id, BlockRange(copy.file, *interval, copy.uses_disk, copy.uses_memory)
+
+    def _fetch_first_blocks(self, stream: Stream, start: int, stop: int, max_bytes: int) -> bool:
+        """Return whether a peer has any of the unreserved blocks. At least one block is then fetched."""
+        if (found := next(self._iterate_sources(stream, start, stop), None)) is None:
+            return False
+        (replica_id, source), block_bytes = found, stream.file.block_bytes
+        block_count = min(source.stop - source.start, max(1, max_bytes // block_bytes))
+        source = msgspec.structs.replace(source, stop=source.start + block_count)
+        transfer, now = (
+            self._store.begin_transfer(stream, source.start, source.stop),
+            self._environment.get_time(),
+        )
+        self._fetches[transfer.transfer_id] = _Fetch(
+            replica_id, transfer, source.file.key, block_count * block_bytes, now
+        )
+        self._transit_bytes += block_count * block_bytes
+        self._environment.send_to_gateway(
+            transfer.transfer_id % self._environment.gateway_count,
+            local.FetchBlocks(transfer.transfer_id, replica_id, source, transfer.destination),
+        )
+        return True
+
+
+def _needs_copy(run: RunState) -> bool:
+    """After the last step, only the final evaluation reads stored rows."""
+    is_evaluated = not run.validation_uploads or (run.evaluation and run.evaluation.step == run.step_count)
+    return run.settings.training.max_prefetch_bytes > 0 and not (run.is_finished and is_evaluated)
+
+
+def _may_store_rows(run: RunState) -> bool:
+    return has_final_weights(run) if run.initialization else run.publication is not None

@@ -1,0 +1,231 @@
+"""Supplies the rows of all windows without a backward phase, during one term and without I/O.
+
+Clients upload into the row store, as far ahead as it has room, and windows are filled from it. Uploads belong
+to no attempt, so a new attempt finds the rows of the discarded one.
+"""
+
+from typing import Protocol
+
+import numpy as np
+
+from gpsl.ledger.commands import Allocation
+from gpsl.ledger.run_state import RunState
+from gpsl.protocol import client_messages as wire
+from gpsl.replica.coordinator.environment import Environment
+from gpsl.replica.coordinator.membership.departures import Membership
+from gpsl.replica.coordinator.membership.sample_reports import SampleReports
+from gpsl.replica.coordinator.membership.sessions import Sessions
+from gpsl.replica.coordinator.prefetch.copier import RowCopier
+from gpsl.replica.coordinator.prefetch.intervals import Interval
+from gpsl.replica.coordinator.prefetch.lead import Target, plan_targets
+from gpsl.replica.coordinator.prefetch.store import RowStore, TransferEvent
+from gpsl.replica.coordinator.prefetch.streams import build_stream_key, get_first_rank
+from gpsl.replica.coordinator.prefetch.uploads import OpenUpload, UploadScheduler
+from gpsl.replica.coordinator.prefetch.weights import RowWeights, WeightsCache, has_final_weights
+from gpsl.replica.coordinator.prefetch.window_feeder import WindowFeeder
+from gpsl.replica.coordinator.step.pipeline import Pipeline
+from gpsl.replica.coordinator.step.window import Window
+from gpsl.replica.coordinator.step.window_state import WindowState
+from gpsl.replica.messages import store_messages as local
+from gpsl.replica.messages.gateway_messages import UnreadableResult
+
+UNKNOWN_ERROR_DETAIL = "unreadable when it was uploaded"
+
+
+class Leader(Protocol):
+    run: RunState
+    committed_run: RunState
+    environment: Environment
+    pipeline: Pipeline | None
+    sessions: Sessions
+    membership: Membership
+    reports: SampleReports
+
+    def fail_run(self, error: str) -> None: ...
+
+
+class Prefetcher:
+    def __init__(self, leader: Leader, store: RowStore, copier: RowCopier, weight_bytes: int) -> None:
+        """`weight_bytes` is the size of the client-side weights without their average."""
+        self.store = store
+        self.copier = copier
+        self._leader = leader
+        self._run = run = leader.committed_run
+        self._weights = WeightsCache(weight_bytes, leader.environment.read_blob)
+        self._uploads = UploadScheduler(run, store, copier, leader.sessions, leader.environment)
+        self._feeder = WindowFeeder(run, store, self._weights, leader.environment)
+        self.final_weights: RowWeights | None = None
+        self._targets: dict[int, list[Target]] = {}
+        self._planned_state: object = None
+        self._loss_count = store.loss_count
+        self._due_clients: set[int] = set()
+        """The clients that may need a further request."""
+        self._unreadable_details: dict[int, str] = {}
+        self._accepted_bursts: dict[int, wire.RowFailure] = {}
+
+    @property
+    def is_active(self) -> bool:
+        """Whether clients upload beyond the open windows."""
+        return self.final_weights is not None
+
+    def list_stored_ranges(self, client: int, allocation: Allocation) -> list[Interval]:
+        """Return the ranges of the uncommitted ranks of `allocation` that this replica stores."""
+        weights_id = self.final_weights.weights_id if self.final_weights else b""
+        if (stream := self.store.streams.get(build_stream_key(client, allocation, weights_id))) is None:
+            return []
+        first_rank, block_rows = (
+            get_first_rank(self._run, client, allocation),
+            self.store.block_format.row_count,
+        )
+        ranges = (
+            (max(start * block_rows, first_rank), min(stop * block_rows, allocation.sample_count))
+            for start, stop in stream.stored.list_intervals(first_rank // block_rows, stream.block_count)
+        )
+        return [(start, stop) for start, stop in ranges if start < stop]
+
+    def has_uploaded_epoch(self, client: int, epoch: int) -> bool:
+        """Return whether `client` owes no row of `epoch`, which is the current one or a later one."""
+        run = self._run
+        current_allocation = run.epoch.get_allocation(client) if run.epoch else None
+        for allocation in (current_allocation, *run.list_future_allocations(client)):
+            if allocation and allocation.epoch == epoch >= run.settings.training.epochs:
+                ranges = self.list_stored_ranges(client, allocation)
+                candidates = run.get_head_candidate_ranks(client, epoch)
+                return all(any(start <= rank < stop for start, stop in ranges) for rank in candidates)
+            if allocation and allocation.epoch == epoch:
+                ranks = get_first_rank(run, client, allocation), allocation.sample_count
+                return ranks[0] == ranks[1] or self.list_stored_ranges(client, allocation) == [ranks]
+        return True
+
+    def owes_rows(self, client: int) -> bool:
+        return not (self._run.epoch and self.has_uploaded_epoch(client, self._run.epoch.index))
+
+    def handle_session_opened(self, client: int) -> None:
+        self._uploads.begin_session(client)
+        self._due_clients.add(client)
+
+    def handle_tick(self) -> None:
+        self._due_clients |= self._uploads.take_retrying_clients()
+        for window in self._list_unfilled_windows():  # A peer may have become a source, or ceased to be one.
+            self._due_clients |= window.missing_clients
+
+    def handle_transfer_event(self, client: int, event: TransferEvent) -> None:
+        """Call this after the store has handled `event`."""
+        self._due_clients.add(client)
+        upload, membership = self._uploads.handle_transfer_event(event), self._leader.membership
+        if isinstance(event, local.BlocksStored):
+            for window in self._list_unfilled_windows():
+                window.stored_rows.check_client(client)
+            if event.unreadable_detail:
+                self._unreadable_details[client] = event.unreadable_detail
+            if upload and not upload.session.has_failed_required_rows:
+                membership.timers.record_progress(client)
+                membership.problems.pop(client, None)
+        elif event.memory_error:
+            self._leader.fail_run(f"the leader cannot hold uploaded rows in memory: {event.memory_error}")
+        elif upload and event.failure:
+            self._handle_failure(client, upload, event.failure)
+
+    def handle_rows_filled(self, result: local.RowsFilled) -> None:
+        self.check_losses()
+        for window in self._list_unfilled_windows():
+            if (
+                damaged_streams := window.stored_rows.add_result(result, window.selection.clients)
+            ) is not None:
+                self.store.discard_damaged_streams(damaged_streams)
+                for client in window.stored_rows.unreadable_offsets:
+                    self._report_unreadable_rows(window, client)
+
+    def retry_unreadable_rows(self, client: int, needs_read: bool) -> None:
+        """Ask again for the marked rows that hold a window back. An offline client's marks stand."""
+        for window in self._list_unfilled_windows():
+            if client not in window.stored_rows.unreadable_offsets:
+                continue
+            if needs_read and client in self._leader.sessions:
+                for run in window.stored_rows.list_runs(client):
+                    self.store.discard_blocks(*run)
+                    self.copier.exclude_copies(*run)
+            else:
+                self._report_unreadable_rows(window, client)
+
+    def process_changes(self, may_request_rows: bool) -> None:
+        """Act on everything that has happened since the last call."""
+        self.check_losses()
+        windows, pipeline = self._list_unfilled_windows(), self._leader.pipeline
+        for window in windows if pipeline and not pipeline.has_stale_cursor else ():
+            if not window.stored_rows.has_plan:
+                self._feeder.plan_window(window)
+                self._due_clients |= window.missing_clients
+            if window.stored_rows.is_ready_to_fill:
+                self._feeder.fill_window(window)
+        if may_request_rows:
+            self._update_targets()
+            self._request_rows(windows)
+        if pipeline:
+            pipeline.store_bytes = self.store.memory_bytes and min(
+                self.store.memory_bytes, self.store.count_max_memory_bytes()
+            )
+
+    def _list_unfilled_windows(self) -> list[Window]:
+        windows = self._leader.pipeline.windows.values() if self._leader.pipeline else ()
+        return [w for w in windows if not w.spec.trains_client and w.state is WindowState.COLLECTING_ROWS]
+
+    def check_losses(self) -> None:
+        """Plan the untrained windows again if the store has lost rows. Call this before one trains."""
+        if self._loss_count != self.store.loss_count:
+            self._loss_count, self._planned_state = self.store.loss_count, None
+            for window in self._list_unfilled_windows():
+                window.stored_rows.discard_plan()
+
+    def _update_targets(self) -> None:
+        run, store, pipeline = self._run, self.store, self._leader.pipeline
+        if (state := (store.prune_count, has_final_weights(run))) == self._planned_state:
+            return
+        self._planned_state, self.final_weights = state, self._weights.load_final_weights(run)
+        self._targets = plan_targets(run, store.count_capacity_rows()) if self.final_weights else {}
+        self._due_clients.update(self._targets)
+        all_rows = (window.stored_rows for window in pipeline.windows.values()) if pipeline else ()
+        window_ids = {rows.weights.weights_id for rows in all_rows if rows.has_plan}
+        store.select_weights(self.final_weights.weights_id if self.final_weights else b"", window_ids)
+
+    def _request_rows(self, windows: list[Window]) -> None:
+        leader, clients, self._due_clients = self._leader, self._due_clients, set()
+        for client in sorted(clients) if windows or self._targets else ():
+            for window in windows:
+                for run in window.stored_rows.list_runs(client) if client in window.missing_clients else ():
+                    self.copier.fetch_required_blocks(*run)
+            if client in leader.sessions and leader.run.is_present(client) and self._run.is_present(client):
+                for window in windows:
+                    if client in (rows := window.stored_rows).missing_clients:
+                        runs = rows.list_runs(client)
+                        self._uploads.request_required_rows(client, runs, rows.weights, window.spec.window)
+                if self.final_weights and (targets := self._targets.get(client)):
+                    self._uploads.request_target_rows(client, targets, self.final_weights)
+        self._uploads.send_requests()
+
+    def _handle_failure(self, client: int, upload: OpenUpload, failure: wire.RowFailure) -> None:
+        """The failure of rows that no window needs yet has no effect but a later retry."""
+        leader, now = self._leader, self._leader.environment.get_time()
+        windows = self._list_unfilled_windows() if upload.is_required else ()
+        window = next((window for window in windows if client in window.missing_clients), None)
+        if failure.outlier and window:
+            leader.reports.hold_outlier(window, client, failure.outlier, now)
+        elif failure.burst_size and leader.reports.judge_burst(window, client, failure, now):
+            self._accepted_bursts[client] = failure
+            self._uploads.accept_burst(upload)
+
+    def _report_unreadable_rows(self, window: Window, client: int) -> None:
+        assert self._leader.pipeline
+        client_offsets = np.flatnonzero(window.selection.clients == client)
+        burst = self._accepted_bursts.get(client)
+        result = UnreadableResult(
+            client,
+            window.spec.attempt,
+            window.spec.window,
+            client_offsets.searchsorted(window.stored_rows.unreadable_offsets[client]).tolist(),
+            self._unreadable_details.get(client, UNKNOWN_ERROR_DETAIL),
+            burst.burst_size if burst else 0,
+            burst_ranges=burst.burst_ranges if burst else [],
+        )
+        now = self._leader.environment.get_time()
+        self._leader.reports.handle_unreadable_samples(self._leader.pipeline, result, now)

@@ -1,0 +1,342 @@
+"""The index of the rows that this replica stores, in every role and without I/O.
+
+Rules:
+- A block is reserved from its request until its deletion, and is not requested again before its transfer has
+  ended. So a late write never replaces a newer one.
+- The committed state alone decides what is deleted, so every replica deletes without a command.
+- Blocks go to the disk while `max_prefetch_bytes` has room and the disk works, and otherwise to memory.
+"""
+
+import dataclasses
+import itertools
+import logging
+import mmap
+import os
+from collections import defaultdict
+from collections.abc import Collection, Iterable
+
+from gpsl.ledger import commands
+from gpsl.ledger.commands import Allocation
+from gpsl.ledger.layout import Layout
+from gpsl.ledger.state import ClusterState
+from gpsl.replica.coordinator.environment import Environment, broadcast_command
+from gpsl.replica.coordinator.prefetch.intervals import Interval
+from gpsl.replica.coordinator.prefetch.streams import (
+    Stream,
+    StreamKey,
+    find_allocation,
+    get_first_rank,
+    invalidates_early_rows,
+)
+from gpsl.replica.messages import store_messages as local
+from gpsl.replica.messages.row_blocks import BlockFormat, BlockRange, StreamFile, get_block_format
+from gpsl.schedule.memory import TensorSizes, add_page_tables
+
+logger = logging.getLogger(__name__)
+
+MAX_OPEN_WINDOWS = 3
+"""While clients upload ahead, one window trains, one is ready and one is being filled."""
+RESERVED_DISK_BYTES = 2 * 2**30
+RESERVED_STATE_COUNT = 16
+DISK_RETRY_INTERVAL_S = 30.0
+PRUNE_FRACTION = 1 / 32
+"""Deleting visits every stream, so it waits for the next tick unless this share of the rows has committed."""
+_CERTIFICATE_COMMANDS = (
+    commands.RegisterClients
+    | commands.RestoreRevocations
+    | commands.RevokeCertificates
+    | commands.RevokeClient
+)
+
+TransferEvent = local.BlocksStored | local.TransferAborted
+
+
+@dataclasses.dataclass(eq=False, slots=True)
+class Transfer:
+    transfer_id: int
+    stream: Stream
+    destination: BlockRange
+    next_block: int
+    is_void: bool = False
+    """Whether its rows have become obsolete since the request. They are deleted when they arrive."""
+    has_ended: bool = False
+
+
+class RowStore:
+    def __init__(self, state: ClusterState, environment: Environment) -> None:
+        """`state` is the committed state, which the caller keeps up to date."""
+        self.streams: dict[StreamKey, Stream] = {}
+        self.disk_bytes = self.memory_bytes = 0
+        """Of the reserved blocks."""
+        self.disk_problem = ""
+        """Why new blocks go to memory for now."""
+        self.weights_id = b""
+        """That of the final client-side weights, whose rows are copied between replicas. Empty if unknown."""
+        self.prune_count = 0
+        """Increases whenever the store has caught up with the committed state."""
+        self.loss_count = 0
+        """Increases whenever uncommitted rows are deleted, which a window may have counted on."""
+        self.request_ids = itertools.count()
+        """Numbers the transfers and the fills of all terms."""
+        self._state = state
+        self._environment = environment
+        self._transfers: dict[int, Transfer] = {}
+        self._snapshot_bytes = 0
+        self._next_address = 0
+        self._deletions: dict[int, local.DeleteBlocks] = defaultdict(lambda: local.DeleteBlocks([], [], []))
+        self._serials = [set(client.serials) for client in state.clients]
+        self._pruned_index = self._pruned_step = 0
+        self._disk_retry_time = 0.0
+        self._cleared_index = state.applied_index
+        self._withdrawal_indices: dict[int, int] = {}
+
+    @property
+    def layout(self) -> Layout:
+        assert self._state.run and self._state.run.row_layout
+        return self._state.run.row_layout
+
+    @property
+    def block_format(self) -> BlockFormat:
+        return get_block_format(self.layout)
+
+    @property
+    def max_disk_bytes(self) -> int:
+        assert self._state.run
+        return self.disk_bytes if self.disk_problem else self._state.run.settings.training.max_prefetch_bytes
+
+    def reserve_space(self, sizes: TensorSizes) -> None:
+        """Keep room for the run's model states in memory, and for them and the log on the disk."""
+        self._snapshot_bytes = sizes.state_bytes + sizes.client_weight_bytes
+        if self._state.run and self._state.run.settings.training.max_prefetch_bytes:
+            byte_count = RESERVED_DISK_BYTES + RESERVED_STATE_COUNT * sizes.state_bytes
+            broadcast_command(self._environment, local.ReserveDiskSpace(byte_count))
+
+    def count_max_memory_bytes(self) -> int:
+        """Return the part of `max_in_flight_bytes` that the open windows leave."""
+        run = self._state.run
+        assert run
+        if run.schedule is None:
+            return 0
+        training, row_bytes = run.settings.training, self.block_format.row_dtype.itemsize
+        span_bytes = MAX_OPEN_WINDOWS * run.schedule.window_steps * training.batch_size * row_bytes
+        used_bytes = add_page_tables(span_bytes, self._environment.gateway_count)
+        return max(
+            0, training.max_in_flight_bytes - used_bytes - (MAX_OPEN_WINDOWS + 1) * self._snapshot_bytes
+        )
+
+    def count_free_bytes(self) -> int:
+        return self._count_capacity_bytes() - self.disk_bytes - self.memory_bytes
+
+    def count_capacity_rows(self) -> int:
+        """Return how many uncommitted rows fit. The first and the last block of a stream are half unused."""
+        block_count = self._count_capacity_bytes() // self.block_format.stored_bytes
+        return max(0, block_count - len(self._state.clients)) * self.block_format.row_count
+
+    def open_stream(self, key: StreamKey, allocation: Allocation) -> Stream:
+        if (stream := self.streams.get(key)) is None:
+            assert self._state.run
+            block_format = self.block_format
+            stream = self.streams[key] = Stream(
+                key,
+                StreamFile(self._next_address, os.urandom(32), block_format.stored_bytes),
+                block_format.count_blocks(allocation.sample_count),
+                get_first_rank(self._state.run, key.client, allocation) // block_format.row_count,
+            )
+            page_count = -(-stream.block_count * block_format.stored_bytes // mmap.PAGESIZE)
+            self._next_address += page_count * mmap.PAGESIZE
+        return stream
+
+    def begin_transfer(self, stream: Stream, start: int, stop: int) -> Transfer:
+        """Reserve blocks of which none is reserved. The caller passes the transfer to a gateway."""
+        byte_count = (stop - start) * stream.file.block_bytes
+        stream.reserved.add_interval(start, stop)
+        if uses_disk := self.disk_bytes + byte_count <= self.max_disk_bytes:
+            stream.on_disk.add_interval(start, stop)
+            stream.has_disk_file = True
+            self.disk_bytes += byte_count
+        else:
+            self.memory_bytes += byte_count
+        return self._add_transfer(stream, BlockRange(stream.file, start, stop, uses_disk))
+
+    def handle_transfer_event(self, event: TransferEvent) -> Transfer:
+        transfer = self._transfers[event.transfer_id]
+        stream, start, stop = transfer.stream, transfer.next_block, transfer.destination.stop
+        if isinstance(event, local.BlocksStored):
+            stop = start + event.block_count
+            if event.disk_error:
+                self.report_disk_problem(event.disk_error)
+                self._move_to_memory(stream, start, stop)
+            stream.stored.add_interval(start, stop)
+            if transfer.is_void:
+                self._delete_blocks(stream, start, stop)
+        else:
+            self._release_blocks(stream, start, stop)
+        transfer.next_block = stop
+        if stop == transfer.destination.stop:
+            transfer.has_ended = True
+            del self._transfers[event.transfer_id]
+        return transfer
+
+    def report_disk_problem(self, detail: str) -> None:
+        if not self.disk_problem:
+            logger.warning("the disk of --prefetch-dir takes no rows for now: %s", detail)
+        self.disk_problem = detail
+        self._disk_retry_time = self._environment.get_time() + DISK_RETRY_INTERVAL_S
+
+    def discard_blocks(self, stream: Stream, start: int, stop: int) -> None:
+        """Delete the stored ones of these blocks, so that they are requested again."""
+        for interval in stream.stored.list_intervals(start, stop):
+            self._delete_blocks(stream, *interval)
+            self.loss_count += 1
+
+    def discard_damaged_streams(self, streams: Iterable[Stream]) -> None:
+        """Delete each whole file: finding its other damaged blocks one window at a time would be slow."""
+        if damaged := [stream for stream in dict.fromkeys(streams) if self.streams.get(stream.key) is stream]:
+            if any(stream.has_disk_file for stream in damaged):
+                self.report_disk_problem("stored rows were missing or damaged, and are requested again")
+            self.loss_count += 1
+            self._delete_streams(damaged)
+
+    def invalidate_rows(self, client: int, epoch: int, rank_ranges: Iterable[Interval]) -> None:
+        """Delete the rows with these ranks, including those that are in transit."""
+        streams = [stream for key, stream in self.streams.items() if key[:2] == (client, epoch)]
+        for (start, stop), stream in itertools.product(rank_ranges, streams):
+            block_format = self.block_format
+            self.discard_blocks(stream, start // block_format.row_count, block_format.count_blocks(stop))
+        self._void_transfers(streams)
+        self._record_withdrawal([client])
+
+    def get_withdrawal_index(self, client: int) -> int:
+        """Return a log index after which no entry has withdrawn an uncommitted row of `client`."""
+        return max(self._cleared_index, self._withdrawal_indices.get(client, 0))
+
+    def select_weights(self, weights_id: bytes, other_ids: Collection[bytes] = ()) -> None:
+        """Set `weights_id`, and delete the rows of all weights but those and `other_ids`."""
+        self.weights_id, weights_ids = weights_id, {weights_id, *other_ids}
+        self._delete_streams([s for key, s in self.streams.items() if key.weights_id not in weights_ids])
+
+    def handle_command(self, command: commands.Command) -> None:
+        """Call this after `command` has been applied to the committed state."""
+        run = self._state.run
+        if isinstance(command, _CERTIFICATE_COMMANDS):
+            previous, self._serials = self._serials, [set(client.serials) for client in self._state.clients]
+            clients = {client for client, serials in enumerate(previous) if serials - self._serials[client]}
+            self.loss_count += bool(clients)
+            self._record_withdrawal(clients)
+            self._delete_streams([stream for key, stream in self.streams.items() if key.client in clients])
+        elif isinstance(command, commands.ContinueRun):
+            self._cleared_index = self._state.applied_index  # A peer may not know of the run's end yet.
+        elif isinstance(command, commands.StartRun) or (run and invalidates_early_rows(run, command)):
+            self.loss_count += 1
+            self.weights_id, self._cleared_index = b"", self._state.applied_index
+            self._delete_streams(list(self.streams.values()))
+            self.disk_problem = ""
+        elif self.streams and run and run.is_finished:  # Only the final evaluation may still need rows.
+            self.disk_problem = ""
+            self._delete_streams(
+                [
+                    s
+                    for key, s in self.streams.items()
+                    if key.epoch != commands.VALIDATION_EPOCH or not find_allocation(run, key)
+                ]
+            )
+        elif isinstance(command, commands.CommitWindow):
+            if run and self.streams:
+                row_count = (run.step_count - self._pruned_step) * run.settings.training.batch_size
+                byte_count = row_count * self.block_format.row_dtype.itemsize
+                if byte_count >= PRUNE_FRACTION * (self.disk_bytes + self.memory_bytes):
+                    self._prune_streams()
+        elif isinstance(command, commands.DepartClients):
+            self._record_withdrawal(departure.client for departure in command.departures)
+            self._prune_streams()
+
+    def handle_tick(self) -> None:
+        if self.disk_problem and self._environment.get_time() >= self._disk_retry_time:
+            self.disk_problem = ""
+            self._prune_streams()
+        elif self._pruned_index != self._state.applied_index:
+            self._prune_streams()
+
+    def handle_gateway_restart(self) -> None:
+        """Every gateway has been replaced. Delete what the unfinished transfers may have written."""
+        transfers, self._transfers = self._transfers, {}
+        for deletion in self._deletions.values():
+            deletion.transfer_ids.clear()
+        for transfer in transfers.values():
+            self._delete_blocks(transfer.stream, transfer.next_block, transfer.destination.stop)
+
+    def send_deletions(self) -> None:
+        while self._deletions:
+            self._environment.send_to_gateway(*self._deletions.popitem())
+
+    def _record_withdrawal(self, clients: Iterable[int]) -> None:
+        self._withdrawal_indices |= dict.fromkeys(clients, self._state.applied_index)
+
+    def _count_capacity_bytes(self) -> int:
+        return max(self.max_disk_bytes, self.count_max_memory_bytes())
+
+    def _add_transfer(self, stream: Stream, destination: BlockRange) -> Transfer:
+        transfer = Transfer(next(self.request_ids), stream, destination, destination.start)
+        self._transfers[transfer.transfer_id] = transfer
+        return transfer
+
+    def _delete_blocks(self, stream: Stream, start: int, stop: int) -> None:
+        """The deletion counts as a transfer, so the blocks stay reserved until it has been carried out."""
+        stream.stored.remove_interval(start, stop)
+        transfer = self._add_transfer(stream, stream.get_range(start, stop))
+        self._delete_data(stream, start, stop).transfer_ids.append(transfer.transfer_id)
+
+    def _prune_streams(self) -> None:
+        if (run := self._state.run) is None:
+            return
+        self._pruned_index, self._pruned_step = self._state.applied_index, run.step_count
+        self.prune_count += 1
+        obsolete_streams, block_rows = [], self.block_format.row_count if self.streams else 1
+        for key, stream in self.streams.items():
+            if (allocation := find_allocation(run, key)) is None:
+                obsolete_streams.append(stream)
+                self.loss_count += run.epoch is None or key.epoch >= run.epoch.index
+            elif (first_rank := get_first_rank(run, key.client, allocation)) == allocation.sample_count:
+                obsolete_streams.append(stream)
+            else:
+                stream.first_block = first_rank // block_rows
+                if intervals := stream.stored.list_intervals(0, stream.first_block):
+                    for interval in intervals:
+                        self._release_blocks(stream, *interval)
+                    self._delete_data(stream, 0, stream.first_block)  # Only a whole page can be freed.
+        self._delete_streams(obsolete_streams)
+
+    def _delete_streams(self, streams: list[Stream]) -> None:
+        self._void_transfers(streams)
+        for stream in streams:
+            del self.streams[stream.key]
+            for interval in stream.stored.list_intervals(0, stream.block_count):
+                self._release_blocks(stream, *interval)
+            self._delete_data(stream, 0, stream.block_count)
+
+    def _void_transfers(self, streams: list[Stream]) -> None:
+        if void_streams := set(streams):
+            for transfer in self._transfers.values():
+                transfer.is_void |= transfer.stream in void_streams
+
+    def _move_to_memory(self, stream: Stream, start: int, stop: int) -> None:
+        if stream.has_disk_file:
+            block_count = sum(high - low for low, high in stream.on_disk.list_intervals(start, stop))
+            stream.on_disk.remove_interval(start, stop)
+            self.disk_bytes -= block_count * stream.file.block_bytes
+            self.memory_bytes += block_count * stream.file.block_bytes
+
+    def _release_blocks(self, stream: Stream, start: int, stop: int) -> None:
+        """All of the blocks must be reserved."""
+        self._move_to_memory(stream, start, stop)
+        self.memory_bytes -= (stop - start) * stream.file.block_bytes
+        stream.stored.remove_interval(start, stop)
+        stream.reserved.remove_interval(start, stop)
+
+    def _delete_data(self, stream: Stream, start: int, stop: int) -> local.DeleteBlocks:
+        deletion = self._deletions[stream.key.client % self._environment.gateway_count]
+        if self.streams.get(stream.key) is stream:
+            deletion.ranges.append(BlockRange(stream.file, start, stop, stream.has_disk_file))
+        else:  # A late write may have created the file again.
+            deletion.whole_files.append(BlockRange(stream.file, 0, stream.block_count, stream.has_disk_file))
+        return deletion

@@ -1,0 +1,85 @@
+"""The row store's index entry for one stream, and which streams the committed state still needs."""
+
+import dataclasses
+from typing import NamedTuple
+
+from gpsl.ledger.commands import VALIDATION_EPOCH, Allocation, Command, InitializeRun, OpenEpoch
+from gpsl.ledger.run_state import RunState
+from gpsl.replica.coordinator.prefetch.intervals import IntervalSet
+from gpsl.replica.messages.row_blocks import BlockRange, StreamFile
+
+
+class StreamKey(NamedTuple):
+    """Within a run, this and a rank determine a row."""
+
+    client: int
+    epoch: int
+    list_id: bytes
+    weights_id: bytes
+    """See `RowWeights`."""
+
+
+@dataclasses.dataclass(eq=False, slots=True)
+class Stream:
+    key: StreamKey
+    file: StreamFile
+    block_count: int
+    first_block: int = 0
+    """Every row of the earlier blocks has committed or was dropped."""
+    stored: IntervalSet = dataclasses.field(default_factory=IntervalSet)
+    reserved: IntervalSet = dataclasses.field(default_factory=IntervalSet)
+    """The blocks that are stored, or that a transfer may still write."""
+    on_disk: IntervalSet = dataclasses.field(default_factory=IntervalSet)
+    """The reserved blocks that count against `max_prefetch_bytes`. The others are in memory."""
+    has_disk_file: bool = False
+    excluded_copies: dict[bytes, IntervalSet] = dataclasses.field(default_factory=dict)
+    """The blocks that are not fetched from a peer's file, by that file's key."""
+
+    def get_range(self, start: int, stop: int) -> BlockRange:
+        intervals = self.on_disk.list_intervals(start, stop) if self.has_disk_file else []
+        return BlockRange(self.file, start, stop, bool(intervals), intervals != [(start, stop)])
+
+
+def get_list_id(allocation: Allocation) -> bytes:
+    """Without sample ids, the digest of a sample list shows only its length."""
+    return allocation.digest + allocation.content_probes
+
+
+def build_stream_key(client: int, allocation: Allocation, weights_id: bytes) -> StreamKey:
+    return StreamKey(client, allocation.epoch, get_list_id(allocation), weights_id)
+
+
+def find_allocation(run: RunState, key: StreamKey) -> Allocation | None:
+    """Return the allocation whose rows the stream holds, or None if no later step can use them."""
+    client, candidates = key.client, list[Allocation | None]()
+    if key.epoch == VALIDATION_EPOCH:
+        is_evaluated = run.epoch is None or (run.evaluation and run.evaluation.step == run.step_count)
+        if not (run.is_finished and is_evaluated):
+            candidates += (upload.allocation for upload in run.validation_uploads.get(client, ()))
+    elif run.epoch and key.epoch <= run.epoch.index:
+        if client not in run.departures:
+            candidates.append(run.epoch.get_allocation(client))
+    else:
+        candidates += run.opening.allocations[client : client + 1] if run.opening else []
+        candidates += run.list_future_allocations(client)
+    for allocation in candidates:
+        if allocation and allocation.epoch == key.epoch and get_list_id(allocation) == key.list_id:
+            return allocation
+    return None
+
+
+def get_first_rank(run: RunState, client: int, allocation: Allocation) -> int:
+    """Return a rank below which no uncommitted step has a row. It is at most `head_count` too low."""
+    if run.epoch is None or allocation.epoch > run.epoch.index:
+        return 0
+    position = int(run.epoch.schedule.positions[client])
+    return position if position == allocation.sample_count else position - allocation.head_count
+
+
+def invalidates_early_rows(run: RunState, command: Command) -> bool:
+    """Return whether `command` refutes the layout or the limits of the run's `PublishWeights`."""
+    if run.publication is None:
+        return False
+    if isinstance(command, OpenEpoch) and command.epoch == 0:
+        return not all(map(run.publication.satisfies_limits, filter(None, command.allocations)))
+    return isinstance(command, InitializeRun) and command.layout != run.publication.layout

@@ -1,0 +1,182 @@
+"""Stores each client's validation rows while it is online, so that no evaluation needs it.
+
+Rules:
+- A client finds the copies of its training samples when it loads them. So it uploads its validation rows
+  after each epoch's training rows, and the previous upload stays until the new one is complete.
+- An interrupted upload starts again from its first row. A failed one waits for the next session or epoch.
+- Validation rows take at most `MAX_STORE_FRACTION` of `max_prefetch_bytes`.
+"""
+
+import dataclasses
+
+from gpsl.ledger.commands import VALIDATION_EPOCH, Allocation, RecordValidationUploads, ValidationUpload
+from gpsl.protocol.client_messages import ValidationReply
+from gpsl.replica.coordinator.environment import Environment
+from gpsl.replica.coordinator.epoch.inventory import build_split_context
+from gpsl.replica.coordinator.membership.sessions import Sessions
+from gpsl.replica.coordinator.prefetch.store import RowStore, Transfer
+from gpsl.replica.coordinator.prefetch.streams import build_stream_key
+from gpsl.replica.coordinator.prefetch.validation_streams import (
+    encode_reply,
+    find_complete_stream,
+    find_reply_blocks,
+)
+from gpsl.replica.coordinator.prefetch.weights import RowWeights
+from gpsl.replica.coordinator.proposer import Proposer
+from gpsl.replica.coordinator.validation_requests import ValidationRequests
+from gpsl.replica.messages.store_messages import WritePlaintext
+
+MAX_STORE_FRACTION = 0.5
+
+
+@dataclasses.dataclass
+class _OpenUpload:
+    upload_id: int
+    weights: RowWeights
+    last_allocation: Allocation
+    requests: ValidationRequests
+    next_row: int = 0
+    entry: ValidationUpload | None = None
+    reply: ValidationReply | None = None
+    """It waits for the commit of `entry`, or for room in the store."""
+    transfer: Transfer | None = None
+
+
+class ValidationUploader:
+    def __init__(
+        self, proposer: Proposer, store: RowStore, sessions: Sessions, environment: Environment
+    ) -> None:
+        assert proposer.proposed.run and proposer.committed.run
+        self._run, self._committed = proposer.proposed.run, proposer.committed.run
+        self._proposer = proposer
+        self._store = store
+        self._sessions = sessions
+        self._environment = environment
+        self._uploads: dict[int, _OpenUpload] = {}
+        self._attempted_epochs: dict[int, int] = {}
+        """The epoch of `last_allocation` in the latest upload of each client's session."""
+
+    def begin_upload(self, client: int, last_allocation: Allocation, weights: RowWeights) -> bool:
+        """Request the rows unless they are stored. Return False if the caller must try again later."""
+        run, epoch = self._run, last_allocation.epoch
+        if self._attempted_epochs.get(client) == epoch or any(
+            entry.last_allocation.epoch >= epoch and entry.weights_id == weights.weights_id
+            for entry in self._list_complete_entries(client)
+        ):
+            return True
+        requests = ValidationRequests(
+            run, self._store.layout, len(self._proposer.proposed.clients), self._sessions
+        )
+        if client in self._uploads or not requests.has_capacity(len(self._uploads), weights.content):
+            return False
+        self._attempted_epochs[client] = epoch
+        self._uploads[client] = _OpenUpload(next(self._proposer.ids), weights, last_allocation, requests)
+        self._request_rows(client)
+        return True
+
+    def cancel_upload(self, client: int) -> None:
+        self._uploads.pop(client, None)
+        self._attempted_epochs.pop(client, None)
+
+    def is_uploading(self, client: int, upload_id: int) -> bool:
+        return client in self._uploads and self._uploads[client].upload_id == upload_id
+
+    def handle_reply(self, client: int, reply: ValidationReply) -> bool:
+        """Return whether `reply` belongs to an upload."""
+        if not self.is_uploading(client, reply.evaluation_id):
+            return False
+        upload = self._uploads[client]
+        is_expected = reply.first_row == upload.next_row and not (reply.error or upload.transfer)
+        if is_expected and upload.entry is None and self._is_current(client):
+            upload.entry = self._record_upload(client, reply.total_rows)
+        if is_expected and upload.entry and upload.entry.total_rows == reply.total_rows:
+            upload.reply = reply
+            self.advance_upload(client)
+        else:
+            del self._uploads[client]
+        return True
+
+    def handle_tick(self) -> None:
+        for client in list(self._uploads):
+            self.advance_upload(client)
+
+    def advance_upload(self, client: int) -> None:
+        if (upload := self._uploads.get(client)) is None:
+            return
+        entry, transfer = upload.entry, upload.transfer
+        if not self._is_current(client) or (client not in self._sessions and not (upload.reply or transfer)):
+            self.cancel_upload(client)
+        elif upload.reply and entry in self._committed.validation_uploads.get(client, ()):
+            self._store_reply(client)
+        elif entry and transfer and transfer.has_ended:
+            upload.transfer, upload.next_row = None, upload.next_row + entry.max_rows
+            if upload.next_row < entry.total_rows:
+                self._request_rows(client)
+                return
+            del self._uploads[client]
+            if (
+                find_complete_stream(self._store, client, entry)
+                and len(self._run.validation_uploads[client]) > 1
+            ):
+                self._proposer.propose(RecordValidationUploads(client, [entry]))
+
+    def _is_current(self, client: int) -> bool:
+        run, upload = self._run, self._uploads[client]
+        return (
+            client not in run.departures
+            and not run.is_finished
+            and run.row_layout == upload.requests.layout
+            and upload.entry in (None, *run.validation_uploads.get(client, ()))
+        )
+
+    def _list_complete_entries(self, client: int) -> list[ValidationUpload]:
+        entries = self._run.validation_uploads.get(client, ())
+        return [entry for entry in entries if find_complete_stream(self._store, client, entry)]
+
+    def _request_rows(self, client: int) -> None:
+        upload = self._uploads[client]
+        context = build_split_context(self._run, client, self._run.step_count + 1)  # It follows all uploads.
+        upload.requests.send_request(
+            client, upload.upload_id, upload.weights.version, upload.weights.content, upload.next_row, context
+        )
+
+    def _record_upload(self, client: int, total_rows: int) -> ValidationUpload | None:
+        """Propose the entry that makes every replica keep the stream. Return None if it is too large."""
+        run, upload, block_format = self._run, self._uploads[client], self._store.block_format
+        max_rows, weights = upload.requests.max_rows, upload.weights
+        _, block_count = find_reply_blocks(self._store.layout, total_rows, max_rows, total_rows - 1)
+        total_blocks = block_count + run.validation_row_count // block_format.row_count
+        if (
+            total_blocks * block_format.stored_bytes
+            > MAX_STORE_FRACTION * run.settings.training.max_prefetch_bytes
+        ):
+            return None
+        allocation = Allocation(
+            VALIDATION_EPOCH, block_count * block_format.row_count, b"%d" % upload.upload_id
+        )
+        entry = ValidationUpload(
+            allocation, weights.weights_id, weights.digest, upload.last_allocation, total_rows, max_rows
+        )
+        self._proposer.propose(
+            RecordValidationUploads(client, [*self._list_complete_entries(client)[-1:], entry])
+        )
+        self._proposer.call_when_committed(lambda: self.advance_upload(client))
+        return entry
+
+    def _store_reply(self, client: int) -> None:
+        upload, store = self._uploads[client], self._store
+        assert upload.entry and upload.reply
+        entry, reply = upload.entry, upload.reply
+        start, stop = find_reply_blocks(store.layout, entry.total_rows, entry.max_rows, reply.first_row)
+        if store.count_free_bytes() < (stop - start) * store.block_format.stored_bytes:
+            return
+        stream = store.open_stream(
+            build_stream_key(client, entry.allocation, entry.weights_id), entry.allocation
+        )
+        plaintext = encode_reply(reply, stream, stop - start)
+        if plaintext is None or stream.reserved.list_intervals(start, stop):
+            del self._uploads[client]
+            return
+        upload.reply, upload.transfer = None, store.begin_transfer(stream, start, stop)
+        command = WritePlaintext(upload.transfer.transfer_id, upload.transfer.destination, plaintext)
+        self._environment.send_to_gateway(client % self._environment.gateway_count, command)

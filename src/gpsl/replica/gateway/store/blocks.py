@@ -1,0 +1,138 @@
+"""Encrypts, writes, reads and deletes the blocks of the row store.
+
+Rules:
+- A job that uses the disk runs on the disk thread, in order. Any other runs at once, so rows in memory never
+  wait for the disk.
+- A block that the disk cannot take goes to memory.
+- A block is returned only if it authenticates under its stream's key and its own number.
+"""
+
+import contextlib
+import logging
+import os
+from collections.abc import Callable, Sequence
+from typing import Any, NamedTuple, TypeVar
+
+from cryptography.exceptions import InvalidTag
+from cryptography.hazmat.primitives.ciphers.aead import AESGCM
+
+from gpsl.replica.messages.row_blocks import NONCE_BYTES, OVERHEAD_BYTES, BlockRange
+from gpsl.replica.messages.store_messages import DeleteBlocks, StoreEvent, TransferAborted
+from gpsl.storage.sparse_files import SparseDisk, SparseFiles
+
+logger = logging.getLogger(__name__)
+
+T = TypeVar("T")
+SubmitJob = Callable[[Callable[[SparseDisk], Any], Callable[[Any], None]], None]
+"""Runs a function on the disk thread, and then passes its result to a callback on the event loop."""
+
+
+class WriteResult(NamedTuple):
+    disk_error: str = ""
+    memory_error: str = ""
+    """If set, the blocks are not stored."""
+
+
+class BlockStorage:
+    def __init__(self, memory: SparseFiles, submit_job: SubmitJob) -> None:
+        self.reserved_disk_bytes = 0
+        self._memory = memory
+        self._submit_job = submit_job
+
+    def run_job(
+        self, uses_disk: bool, job: Callable[[SparseDisk | None], T], on_result: Callable[[T], None]
+    ) -> None:
+        if uses_disk:
+            self._submit_job(job, on_result)
+        else:
+            on_result(job(None))
+
+    def write_blocks(
+        self, blocks: BlockRange, plaintext: memoryview, on_written: Callable[[WriteResult], None]
+    ) -> None:
+        self.run_job(blocks.uses_disk, lambda disk: self._write_range(disk, blocks, plaintext), on_written)
+
+    def read_blocks(self, ranges: Sequence[BlockRange], on_read: Callable[[list[bytes]], None]) -> None:
+        """Pass the plaintext of each block to `on_read`. That of a missing or damaged block is empty."""
+        self.run_job(
+            any(blocks.uses_disk for blocks in ranges),
+            lambda disk: [plaintext for blocks in ranges for plaintext in self._read_range(disk, blocks)],
+            on_read,
+        )
+
+    def delete_blocks(self, command: DeleteBlocks, emit: Callable[[StoreEvent], None]) -> None:
+        def report_deletion(_: None) -> None:
+            for transfer_id in command.transfer_ids:
+                emit(TransferAborted(transfer_id))
+
+        _delete_ranges(self._memory, command.ranges, command.whole_files)
+        ranges = [blocks for blocks in command.ranges if blocks.uses_disk]
+        whole_files = [blocks for blocks in command.whole_files if blocks.uses_disk]
+        uses_disk = bool(ranges or whole_files)
+        self.run_job(uses_disk, lambda disk: _delete_ranges(disk, ranges, whole_files), report_deletion)
+
+    def _write_range(self, disk: SparseDisk | None, blocks: BlockRange, plaintext: memoryview) -> WriteResult:
+        file, disk_error = blocks.file, ""
+        data, offset = _encrypt_blocks(blocks, plaintext), blocks.start * file.block_bytes
+        if disk:
+            try:
+                if disk.measure_free_bytes() - len(data) >= self.reserved_disk_bytes:
+                    disk.write_range(file.address, offset, data)
+                    return WriteResult()
+                disk_error = f"its last {self.reserved_disk_bytes:,} free bytes are reserved for the log"
+            except OSError as error:
+                disk_error = error.strerror or str(error)
+        try:
+            self._memory.write_range(file.address, offset, data)
+        except OSError as error:
+            return WriteResult(disk_error, str(error))
+        return WriteResult(disk_error)
+
+    def _read_range(self, disk: SparseDisk | None, blocks: BlockRange) -> list[bytes]:
+        address, size, cipher = blocks.file.address, blocks.file.block_bytes, AESGCM(blocks.file.key)
+        plaintexts = [b""] * (blocks.stop - blocks.start)
+        # Memory goes first: a disk that has failed to delete a withdrawn row still holds it.
+        for files in [self._memory] * blocks.uses_memory + ([disk] if disk and blocks.uses_disk else []):
+            with contextlib.suppress(OSError):
+                data = memoryview(files.read_range(address, blocks.start * size, len(plaintexts) * size))
+                for index in range(len(data) // size):
+                    plaintexts[index] = plaintexts[index] or _decrypt_block(
+                        cipher, blocks.start + index, data[index * size : (index + 1) * size]
+                    )
+            if all(plaintexts):
+                break
+        return plaintexts
+
+
+def _encrypt_blocks(blocks: BlockRange, plaintext: memoryview) -> bytes:
+    size, count = blocks.file.block_bytes - OVERHEAD_BYTES, blocks.stop - blocks.start
+    assert len(plaintext) == count * size, "a write has whole blocks"
+    cipher, nonces = AESGCM(blocks.file.key), os.urandom(count * NONCE_BYTES)
+    parts: list[bytes] = []
+    for index in range(count):
+        nonce = nonces[index * NONCE_BYTES : (index + 1) * NONCE_BYTES]
+        block = plaintext[index * size : (index + 1) * size]
+        parts += nonce, cipher.encrypt(nonce, block, (blocks.start + index).to_bytes(4))
+    return b"".join(parts)
+
+
+def _decrypt_block(cipher: AESGCM, number: int, data: memoryview) -> bytes:
+    try:
+        return cipher.decrypt(data[:NONCE_BYTES], data[NONCE_BYTES:], number.to_bytes(4))
+    except InvalidTag:
+        return b""
+
+
+def _delete_ranges(
+    files: SparseFiles | None, ranges: list[BlockRange], whole_files: list[BlockRange]
+) -> None:
+    if files is None:
+        return
+    try:
+        for blocks in whole_files:
+            files.delete_file(blocks.file.address, blocks.stop * blocks.file.block_bytes)
+        for blocks in ranges:
+            size = blocks.file.block_bytes
+            files.delete_range(blocks.file.address, blocks.start * size, (blocks.stop - blocks.start) * size)
+    except OSError as error:
+        logger.error("cannot delete stored rows: %s", error)

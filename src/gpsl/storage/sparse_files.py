@@ -1,0 +1,106 @@
+"""Sparse files for data that can be recomputed, on a disk or in memory. Nothing is synced.
+
+A file is named by its address. The caller spaces the addresses by the files' largest sizes, so that all files
+in memory can share one descriptor. Several processes may use the same files.
+"""
+
+import contextlib
+import ctypes
+import os
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Protocol
+
+_FILE_PREFIX = "gpsl-rows-"
+_PUNCH_HOLE_MODE = 3
+"""FALLOC_FL_KEEP_SIZE | FALLOC_FL_PUNCH_HOLE"""
+_libc = ctypes.CDLL(None, use_errno=True)
+
+
+class SparseFiles(Protocol):
+    """Every method may raise `OSError`."""
+
+    def write_range(self, address: int, offset: int, data: bytes) -> None: ...
+    def read_range(self, address: int, offset: int, byte_count: int) -> bytes:
+        """A deleted range reads as zeros, or makes the result shorter."""
+
+    def delete_range(self, address: int, offset: int, byte_count: int) -> None: ...
+    def delete_file(self, address: int, byte_count: int) -> None: ...
+
+
+class SparseDisk(SparseFiles, Protocol):
+    def measure_free_bytes(self) -> int: ...
+
+
+class MemoryFiles:
+    def __init__(self, descriptor: int) -> None:
+        self._descriptor = descriptor
+
+    def write_range(self, address: int, offset: int, data: bytes) -> None:
+        _write_all(self._descriptor, address + offset, data)
+
+    def read_range(self, address: int, offset: int, byte_count: int) -> bytes:
+        return os.pread(self._descriptor, byte_count, address + offset)
+
+    def delete_range(self, address: int, offset: int, byte_count: int) -> None:
+        _punch_hole(self._descriptor, address + offset, byte_count)
+
+    def delete_file(self, address: int, byte_count: int) -> None:
+        self.delete_range(address, 0, byte_count)
+
+
+class DiskFiles:
+    """Opens a file for each operation, so no process keeps using one that was deleted or replaced."""
+
+    def __init__(self, directory: Path) -> None:
+        self._directory = directory
+        self._path_prefix = str(directory / _FILE_PREFIX)
+        self._supports_holes = False
+
+    def measure_free_bytes(self) -> int:
+        """Also create the directory, if it is missing."""
+        self._directory.mkdir(0o700, exist_ok=True)
+        status = os.statvfs(self._directory)
+        return status.f_bavail * status.f_frsize
+
+    def write_range(self, address: int, offset: int, data: bytes) -> None:
+        with self._open_file(address, os.O_WRONLY | os.O_CREAT) as descriptor:
+            if not self._supports_holes:  # Data that cannot be deleted must not be written.
+                _punch_hole(descriptor, offset, len(data))
+                self._supports_holes = True
+            _write_all(descriptor, offset, data)
+
+    def read_range(self, address: int, offset: int, byte_count: int) -> bytes:
+        with self._open_file(address, os.O_RDONLY) as descriptor:
+            return os.pread(descriptor, byte_count, offset)
+
+    def delete_range(self, address: int, offset: int, byte_count: int) -> None:
+        with contextlib.suppress(FileNotFoundError), self._open_file(address, os.O_WRONLY) as descriptor:
+            _punch_hole(descriptor, offset, byte_count)
+
+    def delete_file(self, address: int, byte_count: int) -> None:
+        with contextlib.suppress(FileNotFoundError):
+            os.unlink(f"{self._path_prefix}{address:x}")
+
+    def delete_all_files(self) -> None:
+        for path in self._directory.glob(f"{_FILE_PREFIX}*"):
+            path.unlink(missing_ok=True)
+
+    @contextlib.contextmanager
+    def _open_file(self, address: int, flags: int) -> Iterator[int]:
+        descriptor = os.open(f"{self._path_prefix}{address:x}", flags, 0o600)
+        try:
+            yield descriptor
+        finally:
+            os.close(descriptor)
+
+
+def _write_all(descriptor: int, offset: int, data: bytes) -> None:
+    written_bytes = 0
+    while written_bytes < len(data):
+        written_bytes += os.pwrite(descriptor, memoryview(data)[written_bytes:], offset + written_bytes)
+
+
+def _punch_hole(descriptor: int, offset: int, byte_count: int) -> None:
+    if _libc.fallocate(descriptor, _PUNCH_HOLE_MODE, ctypes.c_int64(offset), ctypes.c_int64(byte_count)):
+        raise OSError(ctypes.get_errno(), f"cannot punch a hole: {os.strerror(ctypes.get_errno())}")
