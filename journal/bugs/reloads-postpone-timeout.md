@@ -1,6 +1,6 @@
-# Open: reloads postpone the timeout of a client whose sample list has changed
+# Reloads postponed the timeout of a client whose sample list had changed
 
-The client loads its dataset again for each request, and the time of those loads does not count toward its timeout. The run can then wait without
-end, and the drop guard appears only briefly. It was reproduced with the row store, but the timeout code is shared.
+The client loads its dataset again in each session, and the time of those loads did not count toward its timeout. The run could then wait without
+end, and the drop guard appeared only briefly, so `gpsl run accept-loss` could not end the wait.
 
-`experiments/reload_timeout/fix.patch` has a fix and its test. It has not run since the row store was reverted.
+A `Leave("sample_list_changed")` now counts as a problem of that client, so that later loads do not postpone its timeout.

@@ -22,11 +22,12 @@ from tests.replica.gateway.test_gateway import (  # noqa: F401
 TIMEOUT_S = 30
 
 
-def find_timeout_s(duration_s, problem_times=(), reply_times=()):
+def find_timeout_s(duration_s, problem_times=(), reply_times=(), problem=None):
     """Return when a client times out that reports a load of `duration_s` every 20 s."""
     leader, timers = Mock(), ClientTimers(0)
     leader.run.settings.cluster.departure_timeout_s = TIMEOUT_S
     leader.membership.timers, leader.membership.problems = timers, {}
+    leader.arbiter.exclude_process.return_value = False
     for now in (tick / 4 for tick in range(4000)):
         timers.advance_time(now, {0}, TIMEOUT_S)
         if timers.find_timeouts([0], TIMEOUT_S):
@@ -35,7 +36,7 @@ def find_timeout_s(duration_s, problem_times=(), reply_times=()):
             _handle_client_event(leader, 0, wire.DatasetLoaded(duration_s))
         if now in problem_times:
             leader.membership.problems[0] = "TaskError"
-            _handle_client_event(leader, 0, wire.Problem("TaskError"))
+            _handle_client_event(leader, 0, problem or wire.Problem("TaskError"))
         if now in reply_times:
             timers.record_progress(0)
     return None
@@ -55,6 +56,11 @@ def test_fast_load_postpones_the_timeout_only_by_its_duration():
 
 def test_loads_that_end_in_another_problem_do_not_postpone_the_timeout():
     assert find_timeout_s(20, problem_times=range(0, 1000, 20)) == TIMEOUT_S
+
+
+def test_loads_that_end_in_a_changed_sample_list_do_not_postpone_the_timeout():
+    leave = wire.Leave("sample_list_changed")
+    assert find_timeout_s(20, problem_times=range(0, 1000, 20), problem=leave) == TIMEOUT_S
 
 
 @pytest.mark.parametrize("problem_time", [0, 50])

@@ -126,8 +126,10 @@ def _handle_client_event(leader: RunLeader, client: int, event: wire.ClientEvent
         case wire.InputOutlier() if leader.pipeline:
             leader.reports.handle_input_outlier(leader.pipeline, client, event, leader.environment.get_time())
         case wire.Leave():
-            if event.reason == "sample_list_changed" and leader.arbiter.exclude_process(client):
-                return
+            if event.reason == "sample_list_changed":
+                if leader.arbiter.exclude_process(client):
+                    return
+                leader.membership.timers.record_problem(client)  # If it stays, it reloads in each session.
             inventory = leader.opener.inventory
             if event.reason == "announced" and inventory and client in inventory.inventories:
                 leader.discard_round()
