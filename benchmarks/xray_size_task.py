@@ -1,7 +1,7 @@
 """The tensor sizes of the X-ray example, with almost none of its arithmetic.
 
 Rows are correlated noise, fitted so that their codes compress as those of real radiographs do. The values are
-in journal/xray-bytes.md. `[task]` takes `cut` and `unreadable_fraction`.
+in journal/decisions/xray-bytes.md. `[task]` takes `cut` and `unreadable_fraction`.
 """
 
 import functools

@@ -48,7 +48,7 @@ class XraySettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     bottleneck_channels: Annotated[int, msgspec.Meta(ge=0)] = 0
     """The values that a clinic sends for each 2 x 2 patch at the cut. ResNet-18's layer1 has 256.
     Off by default because it adds two layers to timm's model, and costs a short run accuracy. Use it for
-    thousands of steps on slow links. See journal/xray-bytes.md."""
+    thousands of steps on slow links. See journal/decisions/xray-bytes.md."""
     image_size: Annotated[int, msgspec.Meta(ge=32, le=2048)] = 224
     learning_rate: Annotated[float, msgspec.Meta(gt=0)] = 1e-3
     dropout: Annotated[float, msgspec.Meta(ge=0, lt=1)] = 0.0

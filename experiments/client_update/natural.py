@@ -2,7 +2,7 @@
 
 A run under stalls has few rounds of feedback, but each window's gradient has little noise. So each layer,
 with its bias as one more column, takes a damped natural-gradient step. It never moves further than the Task's
-optimizer could in the same steps. See journal/client-update.md.
+optimizer could in the same steps. See journal/decisions/client-update.md.
 """
 
 import math

@@ -3,7 +3,7 @@
 A long window's gradient has little noise and a few dominant directions, along which a delayed update
 overshoots. So each layer's gradient, with its bias as one more column, is replaced by its polar factor, which
 has the same step size in every direction (Muon). There is no momentum: the delay acts as one.
-See journal/client-update.md.
+See journal/decisions/client-update.md.
 """
 
 import math

@@ -1,7 +1,7 @@
 """The time, bias and accuracy of one epoch with outages, deferring or waiting.
 
 `python -m experiments.deferral.study {defer,wait} OUTAGES [--seed N]` prints one JSON line. It drives the
-replicated state at the step rate of a 5-hour epoch. journal/deferral.md has the results.
+replicated state at the step rate of a 5-hour epoch. journal/decisions/deferral.md has the results.
 """
 
 import argparse

@@ -2,7 +2,7 @@
 
     python -m experiments.gated_damping.study sign:4 SpiralTask 1
 
-journal/gated-damping.md has the results.
+journal/decisions/gated-damping.md has the results.
 """
 
 import argparse

@@ -1,4 +1,4 @@
-"""Models what changes to the pipeline would save on the reference. See journal/round-latency.md.
+"""Models what changes to the pipeline would save on the reference. See journal/decisions/round-latency.md.
 
 Run `python experiments/round_latency/study.py` from the repository's root. It prints mean seconds.
 """

@@ -2,7 +2,7 @@
 
     python experiments/upload_bytes/screen.py RADIOGRAPH_DIRECTORY RIVAL[*CLIENT_RATE_FACTOR] SEED STEPS
 
-journal/xray-bytes.md summarizes `results.jsonl`.
+journal/decisions/xray-bytes.md summarizes `results.jsonl`.
 """
 
 import json

@@ -39,5 +39,5 @@ A profile of the X-ray example for 900 clinics, with 4 trainer threads at a load
 On a quiet machine of 32 cores, with the example's 16 trainer threads, three runs printed the forecast after 46, 45 and 45 s, and ended after 80, 76 and 77 s.
 The comparison with 30b5bc1 failed, because that release lacks `--no-picture`. It also lacks the decoder.
 
-The aim of 15 s was missed. The decoder's 1,200 steps alone take 25 to 30 s on one core. [Half of them lose 3 points, and threads failed on a busy machine](../reconstruction-decoder.md).
+The aim of 15 s was missed. The decoder's 1,200 steps alone take 25 to 30 s on one core. [Half of them lose 3 points, and threads failed on a busy machine](reconstruction-decoder.md).
 Converting its maps to bfloat16 and channels-last once, and not in each step, removed a copy of 2.7 s, which was within the noise.

@@ -1,4 +1,4 @@
-"""Options of glibc's allocator. Other allocators keep their defaults. See journal/data-plane.md."""
+"""Options of glibc's allocator. Other allocators keep their defaults. See journal/decisions/data-plane.md."""
 
 import ctypes
 

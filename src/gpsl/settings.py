@@ -63,12 +63,14 @@ class TrainingSettings(Table, frozen=True):
     activation_dtype: Literal["float32", "float16", "bfloat16", "qint8", "qint4"] = "float32"
     gradient_dtype: Literal["float32", "bfloat16", "qint8", "qint4"] | None = None
     mixed_precision: bool = False
-    """Off because it changes the rounding, and is slower without bfloat16 hardware. See journal/gpu.md."""
+    """Off because it changes the rounding, and is slower without bfloat16 hardware.
+    See journal/decisions/gpu.md."""
     client_mixed_precision: bool = False
     """Halves a CNN's time on CPUs with bfloat16 instructions. Off because it changes the rounding, which
-    hardly matters with quantized activations. See journal/xray-bytes.md."""
+    hardly matters with quantized activations. See journal/decisions/xray-bytes.md."""
     channels_last: bool = False
-    """Off because a model that calls `view` on its feature maps fails with it. See journal/gpu.md."""
+    """Off because a model that calls `view` on its feature maps fails with it.
+    See journal/decisions/gpu.md."""
     client_chunk_size: PositiveInt | None = None
     client_threads: PositiveInt = 1
     trainer_threads: PositiveInt | None = None
@@ -80,14 +82,14 @@ class TrainingSettings(Table, frozen=True):
     max_gradient_norm: PositiveFloat | None = None
     """Of each half. None clips nothing."""
     ema_decay: Annotated[float, Meta(ge=0, lt=1)] = 0.0
-    """Per step. 0 keeps no average. See journal/split-model.md."""
+    """Per step. 0 keeps no average. See journal/decisions/split-model.md."""
     sample_order_seed: Annotated[int, Meta(ge=0, lt=2**54)] | None = None
     """Its range holds every `seed` with other low bits, which a run from initial weights gets."""
     trial: bool = True
     """Whether the automatic schedule may begin with a trial, whose failure abandons the run."""
     automatic_schedule: bool = False
     """Chooses stale windows for the model, which can save most of the time under stalls. Off because some
-    models lose accuracy. Turn it on if `gpsl tune` selects it. See journal/exact-default.md."""
+    models lose accuracy. Turn it on if `gpsl tune` selects it. See journal/decisions/exact-default.md."""
 
     def __post_init__(self) -> None:
         if self.automatic_schedule and self.has_explicit_windows:
@@ -117,7 +119,7 @@ class ClusterSettings(Table, frozen=True):
     deferral_timeout_s: PositiveFloat | None = None
     """Trains on without a silent client, which saves hours if many clients have short outages. Off, as from
     `departure_timeout_s` on, because those batches are biased. Set it only if the time matters more than
-    the class mix of each batch. See journal/deferral-bias.md."""
+    the class mix of each batch. See journal/decisions/deferral-bias.md."""
     max_drop_fraction: Fraction = 0.05
     max_input_ratio: Annotated[float, Meta(ge=1, le=1e30)] = 100.0
     election_timeout_ms: Annotated[int, Meta(ge=50, le=600_000)] = 400
@@ -125,7 +127,8 @@ class ClusterSettings(Table, frozen=True):
     time_zone: str = ""
     assigned_rates: AssignedRates = "refuse"
     """Whether the schedulers of a changed `total_steps` repeat or discard the changes that the Task's code
-    has made to their rates. By default the run pauses if that matters. See journal/ambiguous-rates.md."""
+    has made to their rates. By default the run pauses if that matters.
+    See journal/decisions/ambiguous-rates.md."""
 
     @property
     def silence_timeout_s(self) -> float:

@@ -1,7 +1,7 @@
 """Runs a client's Task as a script would: without a running event loop, in a working directory of its own.
 
 The Task runs on the thread of the client's event loop, which is blocked meanwhile. Hiding that loop lets the
-Task call `asyncio.run`, and costs no thread switch. See journal/process-lifetime.md.
+Task call `asyncio.run`, and costs no thread switch. See journal/decisions/process-lifetime.md.
 """
 
 import asyncio

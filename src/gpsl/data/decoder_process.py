@@ -2,7 +2,7 @@
 
 Native decoders crash or loop on some corrupt frames. In the client's own process, one such file would stop
 the client on every attempt, and the Task's global settings of Pillow and pydicom would change the result; see
-journal/dicom-decoders.md.
+journal/decisions/dicom-decoders.md.
 
 A request gets two replies: an empty one once the file is read, and then its pixels or a failure. Only the
 second has a timeout, because stalled storage does not make a file corrupt.

@@ -1,7 +1,7 @@
 """A pydicom decoding plugin for compressed frames, based on imagecodecs.
 
 pydicom's own plugins return a flat buffer, which it reshapes to the header's Rows and Columns even if the
-frame has other dimensions. This one compares the two; see journal/dicom-decoders.md.
+frame has other dimensions. This one compares the two; see journal/decisions/dicom-decoders.md.
 """
 
 import functools

@@ -1,7 +1,8 @@
 """Decodes a DICOM, PNG or JPEG file to one grey scale, whatever its bit depth and colour model.
 
 The darkest pixel of an image becomes 0 and the brightest 1. A 16-bit PNG does not record how many of its
-bits are used, so no fixed divisor loads 12-bit and 16-bit copies alike; see journal/image-dataset.md.
+bits are used, so no fixed divisor loads 12-bit and 16-bit copies alike; see
+journal/decisions/image-dataset.md.
 
 Pixels are converted to float32 and resized in strips of rows, which stay in the CPU cache.
 """

@@ -1,4 +1,4 @@
-"""The cluster's certificate authority. All keys are ECDSA P-256; see journal/certificates.md."""
+"""The cluster's certificate authority. All keys are ECDSA P-256; see journal/decisions/certificates.md."""
 
 import secrets
 from dataclasses import dataclass

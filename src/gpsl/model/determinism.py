@@ -1,4 +1,4 @@
-"""Makes PyTorch repeat its results, as a failover requires. See journal/gpu.md."""
+"""Makes PyTorch repeat its results, as a failover requires. See journal/decisions/gpu.md."""
 
 import os
 import sys

@@ -3,7 +3,8 @@
 A code c stands for (c - zero point) x scale. Each channel's range includes zero, which is therefore exact.
 Rounding is to the nearest code, and a row's bytes depend on that row alone.
 
-A CPU uses `_quantization.c`, if a C compiler was present at installation. See journal/xray-bytes.md.
+A CPU uses `_quantization.c`, if a C compiler was present at installation.
+See journal/decisions/xray-bytes.md.
 It handles only finite rows. A NaN must not spread to its channel, because the client half may mask it.
 """
 

@@ -1,6 +1,7 @@
 """Measures what a simulation's processes cost, in a few windows of the real workload.
 
-Timing the same functions alone, with warm caches, gives a fraction of it; see journal/timing-model.md.
+Timing the same functions alone, with warm caches, gives a fraction of it; see
+journal/decisions/timing-model.md.
 """
 
 import asyncio

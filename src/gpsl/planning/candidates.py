@@ -34,7 +34,7 @@ ROUND_FACTORS = (256, 64, 16, 4, 2, 1, 1 / 2, 1 / 4, 1 / 8)
 """Each gives the automatic schedule's ramp with this many times the rounds of a small client half."""
 RAMP_DEPTHS = (2, 3, 4)
 UNDELAYED_WINDOW_STEPS = (2, 4, 8, 16, 32)
-"""At a depth of 1, for a model that tolerates no delay. See journal/schedule-search.md."""
+"""At a depth of 1, for a model that tolerates no delay. See journal/decisions/schedule-search.md."""
 MIN_SPEEDUP = 1.03
 """More staleness is a candidate only if it is faster by this factor."""
 TIMING_SEED_COUNT = 3

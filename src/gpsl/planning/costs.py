@@ -52,7 +52,7 @@ REQUEST_S = 40e-6
 COMMIT_S = 0.002
 CLIENT_SYNC_S = 0.0006
 STATE_BYTES_PER_S = 600e6
-"""These four are the same for every Task; see journal/timing-model.md."""
+"""These four are the same for every Task; see journal/decisions/timing-model.md."""
 
 
 class CostRequest(msgspec.Struct, frozen=True):

@@ -1,7 +1,7 @@
 """Methods that estimate inputs from their activations, as a coordinator that knows the client half can.
 
 Each decoder is fitted to pairs of `activations` and `inputs`, and returns its estimates for `queries`, which
-are the activations of other samples. journal/reconstruction-decoder.md compares the alternatives.
+are the activations of other samples. journal/decisions/reconstruction-decoder.md compares the alternatives.
 """
 
 import math

@@ -8,7 +8,7 @@ An encoded gradient has four parts, and so has the sum of a window's gradients:
 - A checksum, which makes the words up to it add up to zero. It shows that the masks have cancelled.
 - A word that makes all words add up to zero again after masking, so that one client's can be checked alone.
 
-See journal/secure-aggregation.md.
+See journal/decisions/secure-aggregation.md.
 """
 
 import functools

@@ -1,4 +1,4 @@
-"""How far an epoch may go on without a deferred client. See journal/deferral.md."""
+"""How far an epoch may go on without a deferred client. See journal/decisions/deferral.md."""
 
 from gpsl.sampling import schedule as rules
 from gpsl.sampling.returns import can_return_after

@@ -2,7 +2,7 @@
 
 A client's time for a window is a fixed part plus a part for each sample. Two regressions on the sample count
 separate them: one across the clients of a window, and one across the windows of a client. Both use
-quantiles, so a stall does not affect them. See journal/eta.md.
+quantiles, so a stall does not affect them. See journal/decisions/eta.md.
 """
 
 from collections import defaultdict, deque

@@ -189,7 +189,7 @@ def _choose_lr_power(window_steps: int, depth: int) -> float:
     """Return the power for which a full window's learning-rate factor is sqrt(gain * window_steps).
 
     The factor never exceeds `window_steps`. A large one makes delayed gradients unstable, so the gain falls
-    from 3 to 1 as `depth` grows. See journal/automatic-settings.md.
+    from 3 to 1 as `depth` grows. See journal/decisions/automatic-settings.md.
     """
     gain = max(1.0, 6 / max(depth, 2))
     if window_steps <= gain:

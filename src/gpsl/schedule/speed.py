@@ -2,7 +2,7 @@
 
 A round lasts from one window's end to the end of the first window that was requested after it. It takes a
 latency, which grows with the number of participants, plus the time of one window's steps, or else the time of
-all its steps, if that is longer. See journal/eta.md.
+all its steps, if that is longer. See journal/decisions/eta.md.
 """
 
 import statistics

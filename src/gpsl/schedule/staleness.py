@@ -1,7 +1,7 @@
 """The staleness of the automatic schedule, as a function of the model's sizes, its rate and the step.
 
 A *round* is the time in which the windows in flight complete, so it covers as many steps as the staleness.
-The constants were measured in journal/staleness-ramp.md and journal/high-adam-rate.md.
+The constants were measured in journal/decisions/staleness-ramp.md and journal/decisions/high-adam-rate.md.
 """
 
 import math

@@ -1,6 +1,6 @@
 """Chooses the trainer's thread count. It changes the rounding, so it depends on neither clocks nor cores.
 
-The constants were measured in journal/trainer-threads.md.
+The constants were measured in journal/decisions/trainer-threads.md.
 """
 
 import math

@@ -2,7 +2,7 @@
 
 Its steps are divided into *segments* of geometrically growing length, each about one round. The last
 segment decides, and the two before it reject the clear cases sooner. The constants were measured in
-journal/staleness-ramp.md.
+journal/decisions/staleness-ramp.md.
 """
 
 import math

@@ -1,4 +1,4 @@
-"""Hashes and writes a large blob while it arrives. See journal/large-state-commit.md.
+"""Hashes and writes a large blob while it arrives. See journal/decisions/large-state-commit.md.
 
 Its file is `blobs/staged-<number>` until it is complete, verified and durable. A start deletes such files.
 """

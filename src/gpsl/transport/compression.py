@@ -1,4 +1,4 @@
-"""Lossless compression of the frames between a client and a gateway. See journal/xray-bytes.md.
+"""Lossless compression of the frames between a client and a gateway. See journal/decisions/xray-bytes.md.
 
 Rules:
 - A payload is a MessagePack array, or a Zstandard frame that contains one. Their first bytes differ.

@@ -2,7 +2,7 @@
 
 The event loop's own TLS layer keeps 256 KiB for each connection, and two OpenSSL buffers that grow to its
 largest burst. Each of its reads also shrinks a new 256 KiB allocation, which fragments the heap. See
-journal/gateway-memory.md.
+journal/decisions/gateway-memory.md.
 """
 
 import asyncio

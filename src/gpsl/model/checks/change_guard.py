@@ -1,4 +1,5 @@
-"""Refuses the changes of Python attributes that a restore could not repeat. See journal/plain-pytorch.md."""
+"""Refuses the changes of Python attributes that a restore could not repeat.
+See journal/decisions/plain-pytorch.md."""
 
 import enum
 import numbers

@@ -1,4 +1,5 @@
-"""Decides whether a training step can reach an object that a Task holds. See journal/alias-table.md.
+"""Decides whether a training step can reach an object that a Task holds.
+See journal/decisions/alias-table.md.
 
 The user's code reads only the attributes that it names. A library's code may read all that an object
 refers to, if the object is the library's, or if the user's code passes it on.

@@ -1,7 +1,7 @@
 """A half from `gpsl.split_model`. Both halves call the unsplit model, so its own `forward` runs.
 
 The client half stops that call when the cut returns. The server half has no inputs: it passes a placeholder,
-skips the client-side modules, and lets the cut return the activations. See journal/split-model.md.
+skips the client-side modules, and lets the cut return the activations. See journal/decisions/split-model.md.
 """
 
 import contextlib

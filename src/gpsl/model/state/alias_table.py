@@ -1,6 +1,6 @@
 """Records which tensors and arrays share memory, and rebuilds that. A state has each of them as a copy.
 
-See journal/alias-table.md.
+See journal/decisions/alias-table.md.
 """
 
 import contextlib

@@ -1,4 +1,5 @@
-"""How many bytes a gateway may have in transit in each direction of the leader's link. See journal/pacing.md.
+"""How many bytes a gateway may have in transit in each direction of the leader's link.
+See journal/decisions/pacing.md.
 
 Rules:
 - The limit follows two signals, as in TCP Vegas: the queueing delay of pings, which heartbeats suffer too,

@@ -52,7 +52,7 @@ MIN_REQUEST_BYTES = 2**12
 MAX_PACING_DELAY_S = 0.25
 """After a failover or a long stall, every window is due at once. Sent together, their weights overflow the
 leader's link and delay the first commit and the heartbeats. So the next window waits, for this long at most,
-while the unanswered requests carry more than the bytes above. See journal/failover.md."""
+while the unanswered requests carry more than the bytes above. See journal/decisions/failover.md."""
 
 
 class Pipeline:

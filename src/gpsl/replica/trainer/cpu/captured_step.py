@@ -7,7 +7,7 @@ A replay gives the bits of an eager pass, so weights do not depend on which step
 2. `OperatorTape` records the operations, and refuses those that depend on the values of tensors.
 3. A replay is compared with an eager pass, bit for bit.
 
-Anything else runs eagerly. See journal/step-capture.md.
+Anything else runs eagerly. See journal/decisions/step-capture.md.
 """
 
 import contextlib

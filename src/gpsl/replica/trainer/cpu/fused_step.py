@@ -1,7 +1,8 @@
 """Steps PyTorch's Adam, AdamW and SGD with `fused=True`, which takes a third of the time for a small model.
 
 An optimizer that sets `fused` or `foreach` keeps its choice. The fused kernel differs from the default one by
-rounding. Whether it is used depends only on the optimizer's present state. See journal/step-capture.md.
+rounding. Whether it is used depends only on the optimizer's present state.
+See journal/decisions/step-capture.md.
 """
 
 import operator

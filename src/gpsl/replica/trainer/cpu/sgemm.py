@@ -1,7 +1,7 @@
 """Routes PyTorch's float32 matrix products to `_sgemm.c`, which is faster than MKL on AMD processors.
 
 Without a C compiler at installation, or on another processor, PyTorch keeps its own BLAS.
-See journal/matrix-products.md.
+See journal/decisions/matrix-products.md.
 """
 
 import ctypes

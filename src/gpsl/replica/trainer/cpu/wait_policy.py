@@ -1,6 +1,6 @@
 """Chooses how PyTorch's threads wait between two kernels, by whichever mode currently gives shorter steps.
 
-No result depends on it. See journal/trainer-threads.md.
+No result depends on it. See journal/decisions/trainer-threads.md.
 """
 
 import contextlib

@@ -1,7 +1,7 @@
 """Keeps the activations of one evaluation, in case its metrics need a single forward pass.
 
 Activations can be inverted to images. So their file has no name, and its content is encrypted with a key
-that exists only in this process. See journal/validation-output-check.md.
+that exists only in this process. See journal/decisions/validation-output-check.md.
 """
 
 import contextlib

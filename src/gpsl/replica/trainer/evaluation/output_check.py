@@ -1,7 +1,7 @@
 """Decides whether the outputs of an evaluation's batches can be combined, from passes on reordered rows.
 
 The evidence consists of maxima, integer sums and sets, so the order of the batches has no effect.
-See journal/validation-output-check.md.
+See journal/decisions/validation-output-check.md.
 """
 
 import enum

@@ -7,7 +7,8 @@ With the optimizer's preconditioner P, the sum h of the W rates and the curvatur
 a linearly implicit Euler step. Flat directions move as the optimizer would move them.
 Stiff ones, in which a delayed step would overshoot, take 1 / damping Newton steps in a round, and accelerate
 towards the speed of the flat ones while their gradient keeps its sign. Every correction is weighted by
-`WindowStep.correction`, so one step without delay is the optimizer's own. See journal/integrated-update.md.
+`WindowStep.correction`, so one step without delay is the optimizer's own.
+See journal/decisions/integrated-update.md.
 """
 
 import dataclasses

@@ -1,7 +1,8 @@
 """Converts a large step's rows on other threads, while the CPU computes the adjacent steps.
 
 Every row is converted alone, so the result depends neither on the slices nor on the threads. No thread
-writes to the arena outside a call of this module or the block of `overlap_pass`. See journal/data-plane.md.
+writes to the arena outside a call of this module or the block of `overlap_pass`.
+See journal/decisions/data-plane.md.
 """
 
 import contextlib

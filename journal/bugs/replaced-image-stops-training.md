@@ -7,7 +7,7 @@ The leader keeps a client's first activations for the whole attempt. After an im
 - A client that had only reconnected failed against its checksum at every retry, so training stopped. The leader now starts a new attempt on that
   report, three times at most for one client and commit, so that a nondeterministic client still times out.
 - A client that had restarted had no checksum. It applied the old image's activation gradient to the new image, and that committed. Forward and backward replies now carry
-  their checksums. If they differ, the leader starts a new attempt. The window is not [sealed](failover-and-departure-skip-client-update.md) by such a
+  their checksums. If they differ, the leader starts a new attempt. The window is not [sealed](../decisions/failover-and-departure-skip-client-update.md) by such a
   pass, so its sum is never read.
 
 A new attempt after every restart would need no checksums, but 900 restarting clients would starve training.

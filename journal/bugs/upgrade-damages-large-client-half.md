@@ -1,6 +1,6 @@
 # An upgrade destroyed a large client half
 
-Case `upgrade_damages_large_client_half`, found by an independent test of upgrades. It was a regression of [the rate's limit](high-adam-rate.md).
+Case `upgrade_damages_large_client_half`, found by an independent test of upgrades. It was a regression of [the rate's limit](../decisions/high-adam-rate.md).
 
 **Symptom.** Three commits after an upgrade from 0.3.0 at 90 × 2, the accuracy fell from 0.97 to chance.
 

@@ -7,7 +7,7 @@
 With four client-side layers and Adam at 0.02, three seeds reached 15 to 55%, against about 69% in plain PyTorch.
 
 The [integrated update](integrated-update.md) had three corrections that were fitted to the accuracy suite: three times the Task's rate,
-a [floor on Adam's denominator](unscaled-input-column.md) and a [reduced weight decay](adamw-decay-ignored.md). The
+a [floor on Adam's denominator](../bugs/unscaled-input-column.md) and a [reduced weight decay](../bugs/adamw-decay-ignored.md). The
 [staleness](staleness-ramp.md) followed almost only from the sizes of the model and the run.
 
 ## The fix
@@ -30,7 +30,7 @@ Points against exact training on the same batches, without the corrections, in r
 | Three, SGD at 0.01 with a momentum of 0.99 | −0.09 ± 0.32 | −0.03 ± 0.24 | −0.49 ± 0.08 |
 
 Bold is the new default, and the other rows train exactly. So more rounds cure the long runs, but not the deep halves at high rates, which lose at any staleness.
-The margin for deep halves is thin. [Performance](../docs/performance.md#accuracy) has the Tasks that chose no constant. One of them, a regression, still loses 0.71.
+The margin for deep halves is thin. [Performance](../../docs/performance.md#accuracy) has the Tasks that chose no constant. One of them, a regression, still loses 0.71.
 
 ## What failed
 

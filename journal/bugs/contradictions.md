@@ -4,10 +4,10 @@ An independent list of the documents' promises found 17. Where a promise was bro
 
 | | Subject | What changed |
 | --- | --- | --- |
-| 1 | Identical weights, although 45 s of silence changed the batches | System: [deferral is off](deferral-bias.md). The README names the remaining condition, the same departures and drops. |
+| 1 | Identical weights, although 45 s of silence changed the batches | System: [deferral is off](../decisions/deferral-bias.md). The README names the remaining condition, the same departures and drops. |
 | 2 | Uniform batches, although training went on without a silent client | System: the same |
-| 3 | No partial step, although windows lost their client-side update | System: [sealed windows](failover-and-departure-skip-client-update.md) |
-| 4 | Every sample of a present client is used, although some were dropped | System: [a client that is back rejoins the draw](return-bias.md). Text: P2 excepts recorded drops, since an unreadable sample cannot be used, and many missed ones would bias the later batches. |
+| 3 | No partial step, although windows lost their client-side update | System: [sealed windows](../decisions/failover-and-departure-skip-client-update.md) |
+| 4 | Every sample of a present client is used, although some were dropped | System: [a client that is back rejoins the draw](../decisions/return-bias.md). Text: P2 excepts recorded drops, since an unreadable sample cannot be used, and many missed ones would bias the later batches. |
 | 5 | "Matches centralized training" and "any PyTorch model" | System: the default is exact. Text: a model that can be split. |
 | 6 | Raising `departure_timeout_s` did not make training wait | System: deferral is off |
 | 7 | Whether to back up `masking-key` | Text: leave it out |

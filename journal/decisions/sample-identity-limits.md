@@ -21,7 +21,7 @@ n + v(i) - t(i). For an augmentation that crops or masks, it suffices that t(i) 
 **Attempt.** Loading all rows from one random state, and subtracting their mean, cancels additive noise and finds that overlap. It missed a
 shift by 9 values. It also refused a correct Task that passes today: two sites, with the day as the id and common daily weather.
 
-**Exact cases.** Equal ids in one directory are refused without reading a sample. [Equal rows below a wrapper](subset-overlap-hides-in-wrapper.md) prove nothing.
+**Exact cases.** Equal ids in one directory are refused without reading a sample. [Equal rows below a wrapper](../bugs/subset-overlap-hides-in-wrapper.md) prove nothing.
 
 ## An in-place shuffle
 
@@ -30,11 +30,11 @@ The correct one keeps each patient's row, and now returns that patient's next im
 
 *Few rows move.* The wrong Task exchanges rows i and j. The correct one always had those inputs, and corrects two exchanged labels. They differ
 only in the inputs of rows i and j before the call. So an exact check reads every row before every call: 10 core-hours for 400,000 images.
-Even 1,024 probes [timed clients out](order-probes-time-out-large-client.md).
+Even 1,024 probes [timed clients out](../bugs/order-probes-time-out-large-client.md).
 
 **Attempt, kept.** At an epoch's end the rows that are still needed are known, so they are probed too. A swap that lists or arrays show is now
 undone there. Without ids, it can still escape during an evaluation, or if the probes' timeout ends first.
-[With ids](swap-escapes-order-probes.md), every permutation that the dataset's lists or arrays show is seen.
+[With ids](../bugs/swap-escapes-order-probes.md), every permutation that the dataset's lists or arrays show is seen.
 
 *A `Subset` exchanges a sample with the rest of its base, whose containers are opaque.* Its ids then change as a set. So do those of a correct
 Task whose `set_epoch` selects other samples, so the probes decide.

@@ -1,6 +1,6 @@
 # A wrapper hides the overlap of two `Subset`s
 
-Case `subset_overlap_hides_in_wrapper`, from [the limits of the overlap check](sample-identity-limits.md). Open.
+Case `subset_overlap_hides_in_wrapper`, from [the limits of the overlap check](../decisions/sample-identity-limits.md). Open.
 
 **Symptom.** A client validates on training samples if a wrapper applies a strong augmentation to its training `Subset`.
 

@@ -67,7 +67,7 @@ Other findings:
 
 Accuracies are in points against centralized training on the same seed, as "pooled, smallest clients" for the synthetic task.
 Unless a table says otherwise, they are means of 2 seeds from a single-process prototype, with standard errors of 0.1 to 0.3.
-[experiments/client_update](../experiments/client_update) has the rivals and every run. The CNN is 18,400 steps on augmented
+[experiments/client_update](../../experiments/client_update) has the rivals and every run. The CNN is 18,400 steps on augmented
 Fashion-MNIST. A step size is the optimizer's rate × gain × √W.
 
 ### The direction

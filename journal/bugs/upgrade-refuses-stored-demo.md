@@ -1,6 +1,6 @@
 # An interrupted demo of 0.3.0 did not resume
 
-Case `upgrade_refuses_stored_demo`, found by an independent check of [the exact default](exact-default.md).
+Case `upgrade_refuses_stored_demo`, found by an independent check of [the exact default](../decisions/exact-default.md).
 
 **Symptom and cause.** Its directory counted as a different run, because the demo's schedule had changed.
 

@@ -12,7 +12,7 @@ reconnection all end sessions.
 offline: it has announced its departure, has been silent for a whole timeout, or its absence was accepted, and it has
 had no session since. Silence counts only while the run may train, and the off hours erase that knowledge. The round
 after the last epoch, which only lends samples, does not wait. The special wait after `gpsl run continue` is gone. A
-client that misses the opening anyway [enters later](no-return-after-boundary.md).
+client that misses the opening anyway [enters later](../decisions/no-return-after-boundary.md).
 
 `RecordPresence` commits that a departed client has had a session again. A new leader, or the run after a failed trial,
 awaits such a client for the whole timeout, and one that was offline before for 30 s.

@@ -1,6 +1,6 @@
 # A swap of a few rows escaped the probes, although the samples had ids
 
-Case `swap_escapes_order_probes`, from [the limits of the order check](sample-identity-limits.md).
+Case `swap_escapes_order_probes`, from [the limits of the order check](../decisions/sample-identity-limits.md).
 
 **Symptom.** If `load_dataset` moved a few rows of a cached dataset in place, the open epoch repeated and omitted samples.
 

@@ -1,6 +1,6 @@
 # RLE frames loaded with swapped Rows and Columns
 
-`swapped_rle_dimensions`, found by [a test of the decoders](dicom-decoders.md). The image was sheared, without an error.
+`swapped_rle_dimensions`, found by [a test of the decoders](../decisions/dicom-decoders.md). The image was sheared, without an error.
 
 **Cause.** An RLE frame does not state its dimensions.
 

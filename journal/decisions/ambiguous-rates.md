@@ -2,7 +2,7 @@
 
 **Problem.** A continuation or a client's entry gives the rates of a run that always had the new `total_steps`. 0.4.0 classified the Task's own changes as
 warm-ups, cooldowns, decays or minima by their shape. A reduction at `total_steps - 3` and one at a fixed step
-[leave the same record](continuation-keeps-horizon-reduction.md), so no classifier can be right. A change under 0.3.0 left no record, and was undone.
+[leave the same record](../bugs/continuation-keeps-horizon-reduction.md), so no classifier can be right. A change under 0.3.0 left no record, and was undone.
 
 | Option | Result |
 | --- | --- |

@@ -2,7 +2,7 @@
 
 | Lead | Outcome |
 | --- | --- |
-| A shifted split without ids; an overlap under augmentation; in-place shuffles | [No exact check exists](sample-identity-limits.md); the boundary step's rows are now probed |
+| A shifted split without ids; an overlap under augmentation; in-place shuffles | [No exact check exists](../decisions/sample-identity-limits.md); the boundary step's rows are now probed |
 | An unseeded `random.Random()` | [Fixed](module-generator-unseeded.md) |
 | A free-text `findings` column wins | [Fixed](free-text-findings-win-over-labels.md) |
 | Duplicate rows depend on their order | Did not reproduce: 210 combinations of cells, class and `blank_label` load alike in every order |
@@ -11,7 +11,7 @@
 | One sample of another shape | [Fixed earlier](transposed-activations-accepted.md); `--check` uses the same `check_row` |
 | A file over the decode timeout | [Fixed earlier](repeated-decode-timeout.md) |
 | Swapped Rows and Columns | [Fixed for RLE](swapped-rle-dimensions.md). No bug without compression: the file is a valid image of the other shape, and is decoded as that. |
-| A reordering without ids repeats samples | [Fixed earlier](boundary-step-repeats-sample.md) between epochs. A few rows that move during a restart [escape the probes](sample-identity-limits.md). |
+| A reordering without ids repeats samples | [Fixed earlier](boundary-step-repeats-sample.md) between epochs. A few rows that move during a restart [escape the probes](../decisions/sample-identity-limits.md). |
 | A validation set vanishes before its first evaluation | [Fixed](validation-vanishes-before-first-evaluation.md) |
 | `Ranking.records` grows | [Reduced](ranking-grows-with-validation-counts.md) to the former best results. The rest is no bug: each such record belongs to a kept checkpoint that may be the best, and the verdicts need it. |
 | The simulation's checker mirrors `Ranking` | `check_verdict` now also states three promises without that rule. 300 random histories of `Ranking` pass them. |

@@ -9,7 +9,7 @@ and the JSON has both. The decoders only raise the lower end.
 
 ## Options
 
-The radiographs are those of [the quantization study](../experiments/quantization): 12 for training, with random affine and contrast changes, and every fourth held out.
+The radiographs are those of [the quantization study](../../experiments/quantization): 12 for training, with random affine and contrast changes, and every fourth held out.
 The figure is the pooled squared correlation. Times are for `layer2` on 2 threads, without 4 s for the activations. All are single runs.
 
 | Decoder | `layer1`, 80 bottleneck channels | `layer2` | Time |
