@@ -5,6 +5,7 @@ import pytest
 from gpsl.ledger import commands
 from gpsl.protocol import operator_messages as api
 from gpsl.replica.coordinator import session_events
+from gpsl.replica.coordinator.step.window_state import WindowState
 from gpsl.replica.messages.gateway_messages import CertificateInUse
 from tests.simulations.cluster.replica import CERTIFICATE_EXPIRY
 from tests.simulations.cluster.simulation import run_scenario
@@ -13,7 +14,10 @@ from tests.simulations.consensus.checker import SafetyViolation
 
 
 class RenewalInjector:
-    """Every client has spare certificates. After every fourth commit, one restarts with its next."""
+    """Every client has spare certificates. After every fourth commit, one restarts with its next.
+
+    Few of those restarts fall into a backward phase, so one more client restarts while it owes a gradient.
+    """
 
     wipes_disks = True
 
@@ -24,13 +28,24 @@ class RenewalInjector:
         command = commands.decode_record(payload).command
         if isinstance(command, commands.InitializeRun):
             spares = [(client.name, serial) for client in self._simulation.clients for serial in range(2, 20)]
-            self._simulation.operator.submit_request(api.RegisterClients(spares))
+            self._simulation.operator.submit_request(
+                api.RegisterClients(spares), self._interrupt_backward_phase
+            )
         elif isinstance(command, commands.CommitWindow) and command.window % 4 == 3:
             client = self._cluster.random.choice(self._simulation.clients)
             self._cluster.scheduler.schedule(self._cluster.random.random(), self._renew_certificate, client)
 
     def heal(self):
         pass
+
+    def _interrupt_backward_phase(self, _reply=None):
+        node = self._cluster.get_leader()
+        leader = node and node.process.application.coordinator.leadership.run_leader
+        for window in leader.pipeline.windows.values() if leader and leader.pipeline else ():
+            if window.state is WindowState.COLLECTING_GRADIENTS and window.missing_clients:
+                self._renew_certificate(self._simulation.clients[min(window.missing_clients)])
+                return
+        self._cluster.scheduler.schedule(0.01, self._interrupt_backward_phase)
 
     def _renew_certificate(self, client):
         client.certificate = client.name, client.certificate[1] + 1
