@@ -31,6 +31,7 @@ from gpsl.ledger.commands import CommitWindow, RecordActivity, SealWindow, Start
 SAMPLE_INTERVAL_S = 2.0
 SUMMARY_KEYS = """
     committed_steps startup_seconds train_seconds steps_per_second max_staleness_steps max_commit_gap_seconds
+    run_seconds dropped_samples
     failover_gap_seconds leader_changes accuracy small_client_accuracy centralized_accuracy
     centralized_small_client_accuracy audit_passed audit_seconds cores
 """

@@ -6,7 +6,13 @@ from unittest import mock
 
 import pytest
 
-from gpsl.protocol.client_messages import DatasetLoaded, GradientRows
+from gpsl.protocol.client_messages import (
+    DatasetLoaded,
+    ForwardRequest,
+    GradientRows,
+    InventoryRequest,
+    RowRequest,
+)
 from gpsl.simulation import links
 from gpsl.simulation.links import HostNetwork, SimulatedLink
 from gpsl.simulation.stalls import LinkProfile
@@ -93,3 +99,16 @@ def test_load_reports_arrive_while_the_event_loop_is_blocked(monkeypatch, freeze
         return connection.send_frames.call_count
 
     assert asyncio.run(count_delivered_reports()) == expected_count
+
+
+@pytest.mark.parametrize(
+    ("request_type", "starts_trace"), [(InventoryRequest, False), (ForwardRequest, True), (RowRequest, True)]
+)
+def test_stall_trace_starts_with_the_first_request_for_rows(monkeypatch, request_type, starts_trace):
+    network, create_connection = HostNetwork(), mock.Mock()
+    monkeypatch.setattr(links.Dialer, "create_connection", create_connection)
+    monkeypatch.setattr(links, "_DelayedConnection", mock.Mock())
+    SimulatedLink(LinkProfile(DELAY_S, None), network).create_connection(0, mock.Mock(), mock.Mock())
+    _, handle_message, _ = create_connection.call_args.args
+    handle_message(mock.Mock(spec=request_type))
+    assert (network.trace_origin is not None) == starts_trace

@@ -12,7 +12,7 @@ from typing import Any
 import msgspec
 
 from gpsl.client.connection.runner import Dialer
-from gpsl.protocol.client_messages import DatasetLoaded, ForwardRequest
+from gpsl.protocol.client_messages import DatasetLoaded, ForwardRequest, RowRequest
 from gpsl.simulation.slow_start import CongestionWindows
 from gpsl.simulation.stalls import LinkProfile
 from gpsl.transport.connection import Connection
@@ -33,7 +33,7 @@ class HostNetwork:
 
     partitioned_replicas: set[int] = field(default_factory=set)
     trace_origin: float | None = None
-    """Stalls begin, in steady state, with the first forward request, however long start-up took."""
+    """Stalls begin, in steady state, with the first request for rows, however long start-up took."""
     handshake_limits: defaultdict[int, asyncio.Semaphore] = field(
         default_factory=lambda: defaultdict(lambda: asyncio.Semaphore(MAX_HANDSHAKES))
     )
@@ -84,7 +84,7 @@ class SimulatedLink(Dialer):
         self, replica: int, on_message: Callable[[Any], None], on_close: Callable[[Exception | None], None]
     ) -> Connection:
         def handle_message(message: Any) -> None:
-            if self._network.trace_origin is None and isinstance(message, ForwardRequest):
+            if self._network.trace_origin is None and isinstance(message, ForwardRequest | RowRequest):
                 self._network.trace_origin = time.monotonic() - self._profile.one_way_delay_s
             on_message(message)
 

@@ -32,6 +32,7 @@ def summarize_ledger(
     evaluation: dict[str, Any] | None = None
     replay: ScheduleReplay | None = None
     epochs = abandoned_count = 0
+    start_times: list[float] = []
     for entry in entries:
         if not entry.payload:
             continue
@@ -42,6 +43,7 @@ def summarize_ledger(
             case commands.StartRun():
                 epochs, abandoned_count = command.settings.training.epochs, len(windows)
                 events, borrowed_by_epoch, evaluation = [], {}, None
+                start_times.append(record.time)
                 if command.predecessor:
                     events += _describe_departures(command.predecessor.membership[0])
             case commands.InitializeRun():
@@ -92,6 +94,7 @@ def summarize_ledger(
         "abandoned_steps": run.predecessor.committed_steps if run.predecessor else 0,
         "predecessor": msgspec.to_builtins(run.predecessor),
         **_measure_times(timed_windows, entries, launched_at, windows[0][0].index),
+        "run_seconds": timed_windows[-1][1] - max(start_times[0], launched_at),
         "max_staleness_steps": replay.max_staleness_steps,
         "client_training_fraction": replay.client_training_fraction,
         **msgspec.structs.asdict(replay.pipeline),
