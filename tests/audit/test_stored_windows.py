@@ -5,7 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 from gpsl.client.records import RECORDS_FORMAT_VERSION, RecordsHeader
-from gpsl.client.upload_records import UploadRecord
+from gpsl.client.upload_records import ChunkState, UploadRecord
 from gpsl.ledger import commands
 from gpsl.sampling.ranks import CHECKSUM_MODULUS, compute_row_checksum
 from gpsl.settings import WindowSchedule
@@ -37,7 +37,15 @@ class StoredRun(RecordedRun):
             for rank in range(0, len(order), RECORD_ROWS):
                 indices = order[rank : rank + RECORD_ROWS]
                 labels = self.get_labels(client, indices).tobytes()
-                record = UploadRecord(*stream, FINAL_VERSION + 1, rank, indices.tobytes(), [], labels)
+                record = UploadRecord(
+                    *stream,
+                    FINAL_VERSION + 1,
+                    rank,
+                    indices.tobytes(),
+                    [],
+                    labels,
+                    ChunkState(rank, len(indices), (), b""),
+                )
                 self.uploads.setdefault(client, []).append(record)
         return self
 

@@ -48,6 +48,11 @@ class ImageTask(gpsl.Task):
         return client_state | server_state
 
 
+class FrozenImageTask(ImageTask):
+    def build_client_model(self):
+        return super().build_client_model().requires_grad_(False)
+
+
 def load_images(directory, labels_file, classes=CLASSES):
     return ImageDataset(
         directory,

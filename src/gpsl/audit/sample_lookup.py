@@ -12,8 +12,15 @@ import msgspec
 import numpy as np
 
 from gpsl.audit.replay.epoch_replay import UINT32
+from gpsl.audit.upload_lookup import SampleUpload, find_uploads
 from gpsl.client.datasets.sample_list import is_digest_of_ids, read_sample_ids
-from gpsl.client.records import CHAIN_FILE_NAME, merge_revisions, read_sample_records, read_withdrawals
+from gpsl.client.records import (
+    CHAIN_FILE_NAME,
+    list_record_files,
+    merge_revisions,
+    read_sample_records,
+    read_withdrawals,
+)
 from gpsl.errors import GpslError
 from gpsl.ledger.chain import ChainFile, find_attempt_starts, find_first_invalid_link
 from gpsl.storage.records import RECORD_HEADER, iterate_records
@@ -43,6 +50,11 @@ class SampleLookup(msgspec.Struct, frozen=True):
     """If the id is in no list, some listed ids that may be another spelling of its path."""
     damaged_files: dict[str, int]
     """For each file with a corrupt or torn record, the offset of that record."""
+    uploads: list[SampleUpload]
+
+    @property
+    def is_trained(self) -> bool:
+        return any(use.is_committed for use in self.uses) or any(u.state == "trained" for u in self.uploads)
 
 
 def find_sample_uses(sample_id: str, lists_directory: Path, records_directory: Path) -> SampleLookup:
@@ -68,9 +80,10 @@ def find_sample_uses(sample_id: str, lists_directory: Path, records_directory: P
         directories = [
             path for path in records_directory.iterdir() if _RUN_DIRECTORY_PATTERN.fullmatch(path.name)
         ]
-        directories = [path for path in directories if any(path.glob("samples-*"))]
+        directories = [path for path in directories if list_record_files(path)]
         uses = {use for directory in directories for use in _search_run(directory, find_index)}
-        paths = sorted(path for directory in directories for path in directory.glob("samples-*"))
+        paths = sorted(path for directory in directories for path in list_record_files(directory))
+        uploads = [upload for path in sorted(directories) for upload in find_uploads(path, find_index)]
         damaged_files = {str(path): offset for path in paths if (offset := _find_damage(path)) is not None}
     except OSError as error:
         raise GpslError(f"cannot read {error.filename}: {error.strerror}") from error
@@ -78,7 +91,13 @@ def find_sample_uses(sample_id: str, lists_directory: Path, records_directory: P
         raise GpslError(f"{records_directory} holds no records of a run; expected one client's records")
     suggestions = [] if listed_digests else sorted(similar_ids)[:MAX_SIMILAR_IDS]
     return SampleLookup(
-        sample_id, sorted(uses), bool(listed_digests), sorted(unsearched_epochs), suggestions, damaged_files
+        sample_id,
+        sorted(uses),
+        bool(listed_digests),
+        sorted(unsearched_epochs),
+        suggestions,
+        damaged_files,
+        uploads,
     )
 
 
@@ -90,6 +109,10 @@ def format_lookup(lookup: SampleLookup) -> str:
         lines.append(
             f"{subject} {lookup.sample_id!r} {outcome} "
             f"in run {use.run_id}, epoch {use.epoch}, step {use.step}"
+        )
+    for upload in lookup.uploads:
+        lines.append(
+            f"{'dataset index' if upload.is_dataset_index else 'sample'} {lookup.sample_id!r} {upload}"
         )
     if lookup.similar_ids:
         lines.append(

@@ -52,7 +52,7 @@ def run_audit(
             sample_id, state_dir / SAMPLE_LISTS_DIRECTORY_NAME, records or state_dir / RECORDS_DIRECTORY_NAME
         )
         typer.echo(msgspec.json.encode(lookup) if as_json else format_lookup(lookup))
-        raise typer.Exit(0 if any(use.is_committed for use in lookup.uses) else 1)
+        raise typer.Exit(0 if lookup.is_trained else 1)
 
     from gpsl.audit.run import format_audit
 

@@ -107,6 +107,7 @@ def format_status(
     if parts := describe_speed(newest):
         yield f"Speed: {', '.join(parts)}"
     if leader := newest.leader:
+        yield from _format_prefetch(leader)
         yield from format_delay(leader)
         yield from _format_slow_clients(leader)
         problems = [f"{name}: {detail}" for name, detail in leader.client_problems.items()]
@@ -196,6 +197,21 @@ def format_validation_skips(run: "RunStatus") -> Iterator[str]:
             f"The last evaluation skips {sum(counts.values()):,} samples of {len(counts):,} clients that may "
             "have been trained on; see `gpsl run metrics`."
         )
+
+
+def _format_prefetch(leader: "LeaderStatus") -> Iterator[str]:
+    if (prefetch := leader.prefetch) is None:
+        return
+    yield (
+        f"Prefetch: a lead of about {prefetch.lead_steps:,} steps; "
+        f"{prefetch.disk_bytes / 1e6:,.1f} MB on disk, {prefetch.memory_bytes / 1e6:,.1f} MB in memory"
+    )
+    if prefetch.disk_problem:
+        yield f"The disk of --prefetch-dir takes no rows for now: {prefetch.disk_problem}"
+    if prefetch.limiting_clients:
+        yield "The lead is limited by:"
+    for client in prefetch.limiting_clients[:SLOW_CLIENT_COUNT]:
+        yield f"  {client.name}: {client.lead_steps:,} steps{'' if client.is_connected else ', offline'}"
 
 
 def _format_slow_clients(leader: "LeaderStatus") -> Iterator[str]:

@@ -2,6 +2,7 @@
 
 The files `uploads-NNNNNN` lie beside those of `gpsl.client.records`, with the same header and framing.
 A record is on disk before its rows are sent. It names no step, and an uploaded row may never be trained on.
+The `ProgressRecord`s in the files `progress-NNNNNN` say which rows were.
 """
 
 from collections.abc import Iterator
@@ -10,6 +11,19 @@ from pathlib import Path
 import msgspec
 
 from gpsl.client.records import UPLOAD_FILE_PREFIX, RecordsHeader, read_record_files
+from gpsl.ledger.commands import PositionRange
+
+PROGRESS_FILE_PREFIX = "progress"
+
+
+class ChunkState(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """A whole chunk's samples when it was computed. A recheck compares the current ones with it."""
+
+    first_rank: int
+    row_count: int
+    unreadable_rows: tuple[int, ...]
+    checksum: bytes
+    """See `gpsl.client.prefetch.chunk_checksums`. Its salt is secret, so it confirms no guessed sample."""
 
 
 class UploadRecord(msgspec.Struct, array_like=True, gc=False):
@@ -29,8 +43,26 @@ class UploadRecord(msgspec.Struct, array_like=True, gc=False):
     """The offsets in `indices` of the samples that have no row."""
     labels: bytes
     """Those of the readable samples. Empty if one label exceeds `MAX_RECORDED_LABEL_BYTES`."""
+    chunk: ChunkState
+
+
+class ProgressRecord(msgspec.Struct, array_like=True):
+    """A `RowProgress`, with the keys of the client's sample order."""
+
+    order_seed: int
+    client_index: int
+    step: int
+    epoch: int
+    passed_positions: PositionRange | None
+    dropped_positions: list[PositionRange]
 
 
 def read_upload_records(run_directory: Path) -> Iterator[tuple[RecordsHeader, list[UploadRecord]]]:
     """Yield the header and the records of each file, oldest file first."""
     return read_record_files(run_directory, UPLOAD_FILE_PREFIX, UploadRecord)
+
+
+def read_progress_records(run_directory: Path) -> list[ProgressRecord]:
+    """Return them in the order of their steps."""
+    files = read_record_files(run_directory, PROGRESS_FILE_PREFIX, ProgressRecord)
+    return sorted((record for _, records in files for record in records), key=lambda record: record.step)

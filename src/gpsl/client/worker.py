@@ -37,6 +37,7 @@ from gpsl.client.passes.early_loads import EarlyLoads
 from gpsl.client.passes.engine import ClientEngine
 from gpsl.client.passes.read_ahead import ReadAhead
 from gpsl.client.passes.sealed_labels import SealedLabels
+from gpsl.client.prefetch.recheck import Rechecker
 from gpsl.client.prefetch.row_uploader import RowUploader
 from gpsl.client.records import (
     CHAIN_FILE_NAME,
@@ -49,7 +50,7 @@ from gpsl.client.records import (
     write_previous_run_id,
     write_withdrawal,
 )
-from gpsl.client.upload_records import UploadRecord
+from gpsl.client.upload_records import PROGRESS_FILE_PREFIX, ProgressRecord, UploadRecord
 from gpsl.client.validation.split_store import SplitStore
 from gpsl.client.validation.validation_pass import ValidationPass
 from gpsl.data.pixel_digests import ImageSize
@@ -60,6 +61,7 @@ from gpsl.model.loading import convert_task_errors
 from gpsl.model.task import ClientContext
 from gpsl.model.tensors import encode_tensor
 from gpsl.protocol import client_messages as wire
+from gpsl.protocol.stored_rows import RowProgress, RowsInvalidated, StoredRanks
 from gpsl.sampling.permutation import (
     INDEX_DTYPE,
 )
@@ -107,8 +109,12 @@ class ClientWorker:
         self._upload_records = RecordWriter(
             run_directory, context.client_id, engine.training.batch_size, syncs_records, UPLOAD_FILE_PREFIX
         )
-        self._uploader = RowUploader(self._epochs, self._append_upload_records)
         self._early_loads = EarlyLoads(self._epochs)
+        self._progress_records = RecordWriter(
+            run_directory, context.client_id, engine.training.batch_size, False, PROGRESS_FILE_PREFIX
+        )
+        self._rechecker = Rechecker(self._epochs, run_directory)
+        self._uploader = RowUploader(self._epochs, self._rechecker, self._append_upload_records)
         self._read_ahead = ReadAhead(
             lambda request: prefetch_chunks(split_request(self._epochs, request, request.first_row))
         )
@@ -138,6 +144,24 @@ class ClientWorker:
     def upload_rows(self, request: wire.RowRequest, link_count: int) -> Computation:
         self._inventory.save_borrowed_samples(request.allocation)
         return (yield from self._uploader.upload_rows(request, link_count))
+
+    def record_progress(self, progress: RowProgress) -> None:
+        self._epochs.set_training_epoch(progress.epoch)
+        self._rechecker.remove_epochs(progress.epoch)
+        self._restore_records()
+        keys = self._engine.training.get_order_seed(), self._source.client_index
+        self._progress_records.append_record(
+            ProgressRecord(
+                *keys, progress.step, progress.epoch, progress.passed_positions, progress.dropped_positions
+            )
+        )
+
+    def find_changed_rows(self, stored_ranks: list[StoredRanks], is_new_session: bool) -> Computation:
+        return self._rechecker.find_changed_rows(stored_ranks, is_new_session)
+
+    def handle_invalidation(self, invalidation: RowsInvalidated) -> None:
+        self._rechecker.remove_chunks(invalidation.epoch, invalidation.ranges)
+        self._uploader.discard_unsent_rows()
 
     def _append_upload_records(self, records: list[UploadRecord]) -> None:
         self._restore_records()

@@ -87,6 +87,12 @@ class ImageDataset(Dataset[tuple[torch.Tensor, torch.Tensor]]):
         image = torch.from_numpy(pixels).unsqueeze(0)
         return image if self.transform is None else self.transform(image), self.labels[index].float()
 
+    def get_sample_versions(self, indices: Iterable[int]) -> bytes:
+        """Return a value that changes with the labels or the file of any of `indices`. It decodes nothing."""
+        return ascii(
+            [(self._read_file_version(index), self.labels[index].tolist()) for index in indices]
+        ).encode()
+
     @contextlib.contextmanager
     def prefetch_samples(self, indices: Iterable[int]) -> Iterator[None]:
         """Decode the large images of `indices` on several cores while the block indexes them in that order.
@@ -113,6 +119,13 @@ class ImageDataset(Dataset[tuple[torch.Tensor, torch.Tensor]]):
             if future := prefetcher.pop_future(index):
                 return future.result()
         return load_image(self._get_path(index), self.height, self.width)
+
+    def _read_file_version(self, index: int) -> tuple[int, int, int] | None:
+        try:
+            status = self._get_path(index).stat()
+        except (OSError, ValueError):
+            return None
+        return status.st_size, status.st_mtime_ns, status.st_mode
 
     def _get_path(self, index: int) -> Path:
         return self.directory / self.sample_ids[index]

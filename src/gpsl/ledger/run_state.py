@@ -122,6 +122,12 @@ class RunState(msgspec.Struct):
     """By client, oldest first."""
     validation_row_count: int = 0
     """Their total size, in rows of the training layout."""
+    last_trained_version: int = 0
+    """The newest weights version that a window with a backward phase has committed."""
+    has_stored_windows: bool = False
+    """Whether the row store has supplied a committed window."""
+    dropped_positions: dict[int, list[commands.PositionRange]] = {}
+    """By client, those that its absences have dropped. An empty allocation stands for a whole epoch."""
 
     @property
     def first_unsealed_window(self) -> int:
@@ -245,6 +251,12 @@ class RunState(msgspec.Struct):
         return client not in self.departures or (
             client < len(allocations) and allocations[client] is not None
         )
+
+    def get_passed_positions(self, client: int) -> commands.PositionRange | None:
+        """Return those of the current epoch whose slots have committed, or None if `client` is no member."""
+        if self.epoch and (allocation := self.epoch.get_allocation(client)):
+            return commands.PositionRange(allocation, 0, int(self.epoch.schedule.positions[client]))
+        return None
 
     def get_remaining_samples(self) -> int:
         return int(self.epoch.schedule.get_remaining_counts().sum()) if self.epoch else 0

@@ -12,12 +12,13 @@ import msgspec
 from msgspec import Meta
 
 from gpsl.consensus.replica_set import ReplicaSet
-from gpsl.ledger.commands import Allocation, Withdrawal
+from gpsl.ledger.commands import Allocation, PositionRange, Withdrawal
 from gpsl.ledger.layout import Layout
 from gpsl.protocol.chain_messages import ChainProof, HistoryRequest
 from gpsl.protocol.fixed_point import GradientFormat
 from gpsl.protocol.package_messages import PackagePart, PackageRequest
 from gpsl.protocol.signed_revocations import SignedRevocations
+from gpsl.protocol.stored_rows import RowProgress, RowsChanged, RowsInvalidated
 from gpsl.protocol.versions import MIN_PROTOCOL_VERSION, PROTOCOL_VERSION, convert_known_values
 from gpsl.release import FIRST_RELEASE, RELEASE
 from gpsl.sampling.permutation import INDEX_DTYPE
@@ -86,6 +87,10 @@ class SplitContext(msgspec.Struct, frozen=True, array_like=True):
     summary: bytes = b""
     """The client's last committed `Inventory.split_summary`, which may be of an earlier run."""
     has_initial_weights: bool = False
+    epoch: int | None = None
+    """The current one. With None, every uploaded row counts as trained."""
+    passed_positions: PositionRange | None = None
+    """As in `RowProgress`."""
 
 
 class Heartbeat(Message, tag="Heartbeat"):
@@ -543,7 +548,15 @@ class LeavePostponed(Message, tag="LeavePostponed"):
 
 
 ClientEvent = (
-    SumKey | Inventory | InputOutlier | ValidationReply | Leave | ReturnRequest | DatasetLoaded | Problem
+    SumKey
+    | Inventory
+    | InputOutlier
+    | ValidationReply
+    | Leave
+    | ReturnRequest
+    | RowsChanged
+    | DatasetLoaded
+    | Problem
 )
 WindowReply = ActivationRows | ForwardReply | BackwardReply | UnreadableSamples
 RowReply = RowPart | RowFailure
@@ -571,6 +584,8 @@ ControlRequest = (
     | ValidationRequest
     | ReturnOffer
     | RowsWithdrawn
+    | RowProgress
+    | RowsInvalidated
     | Departed
     | LeavePostponed
 )

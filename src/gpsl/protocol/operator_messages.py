@@ -110,6 +110,23 @@ class SlowClient(msgspec.Struct):
     downloaded_bytes: int
 
 
+class LimitingClient(msgspec.Struct):
+    name: str
+    lead_steps: int
+    is_connected: bool
+
+
+class PrefetchStatus(msgspec.Struct):
+    lead_steps: int
+    """An estimate of the steps that can commit without a further upload."""
+    limiting_clients: list[LimitingClient]
+    """Those whose stored rows run out first."""
+    disk_bytes: int
+    memory_bytes: int
+    disk_problem: str
+    """Why the store's disk takes no rows for now; empty if it does."""
+
+
 class LeaderStatus(msgspec.Struct):
     connected_clients: int
     awaited_count: int
@@ -135,6 +152,8 @@ class LeaderStatus(msgspec.Struct):
     speed: Speed | None = None
     client_releases: dict[str, int] = {}
     """The number of clients with each gpsl release, of those that have connected to this replica."""
+    prefetch: PrefetchStatus | None = None
+    """None unless clients upload ahead."""
 
 
 class ReplicaStatus(Message, tag="ReplicaStatus"):

@@ -122,6 +122,23 @@ class StatusCollector(Collector):
                     len(leader.client_problems),
                 ),
             ]
+        if prefetch := status.leader.prefetch if status.leader else None:
+            values += [
+                (
+                    "prefetch_lead_steps",
+                    "Steps that can commit without a further upload",
+                    prefetch.lead_steps,
+                ),
+                ("prefetch_disk_bytes", "Stored rows on the leader's disk", prefetch.disk_bytes),
+                ("prefetch_memory_bytes", "Stored rows in the leader's memory", prefetch.memory_bytes),
+                ("prefetch_has_disk_problem", "1 if that disk takes no rows", bool(prefetch.disk_problem)),
+            ]
+            family = GaugeMetricFamily(
+                "gpsl_client_lead_steps", "Steps for which the client's stored rows last", labels=["client"]
+            )
+            for client in prefetch.limiting_clients:
+                family.add_metric([client.name], client.lead_steps)
+            yield family
         yield from _collect_slow_clients(status.leader.slowest_clients if status.leader else [])
         if status.build:
             labels = {key: str(value) for key, value in msgspec.structs.asdict(status.build).items()}

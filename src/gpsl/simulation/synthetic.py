@@ -77,6 +77,10 @@ class SyntheticDataset(Dataset[tuple[torch.Tensor, torch.Tensor]]):
         inputs, labels = self.load_batch(np.array([index]))
         return inputs[0], labels[0]
 
+    def get_sample_versions(self, indices: Iterable[int]) -> bytes:
+        """The samples never change."""
+        return b""
+
     def load_batch(self, indices: NDArray[np.integer[Any]]) -> tuple[torch.Tensor, torch.Tensor]:
         """Return the collated inputs and labels at `indices`."""
         signed_indices = np.asarray(indices, dtype=np.int64)

@@ -11,8 +11,13 @@ from concurrent.futures import ProcessPoolExecutor
 from itertools import repeat
 from pathlib import Path
 
-from tests.simulations.cluster.simulation import run_seed
+from tests.simulations.cluster import simulation
+from tests.simulations.cluster.prefetch import run_with_prefetch
 from tests.simulations.consensus.__main__ import parse_seeds
+
+
+def run_seed(seed, has_prefetch, **options):
+    return (run_with_prefetch if has_prefetch else simulation.run_seed)(seed, **options)
 
 
 def try_seed(seed, options):
@@ -34,12 +39,16 @@ def main():
     parser.add_argument("--paced", action="store_true", help="send through the gateways' budgets")
     parser.add_argument("--slow-loads", action="store_true", help="add slow loads of datasets to the faults")
     parser.add_argument("--trials", action="store_true", help="start the runs with a trial")
+    parser.add_argument(
+        "--prefetch", action="store_true", help="freeze the client layers, and add store faults"
+    )
     parser.add_argument("--processes", type=int, default=os.cpu_count())
     arguments = parser.parse_args()
     options = {
         "is_paced": arguments.paced,
         "has_slow_loads": arguments.slow_loads,
         "has_trials": arguments.trials,
+        "has_prefetch": arguments.prefetch,
     }
     if arguments.replay is not None:
         logging.basicConfig(level=logging.INFO, format="         %(message)s", stream=sys.stdout)

@@ -37,6 +37,8 @@ class Client:
         self.unreadable_indices = set()
         self.saved_sample_counts = set()
         self.chains = defaultdict(lambda: MemorySegments(self.check_writable))
+        self.uploads = defaultdict(dict)
+        """By run and disk, then by epoch and rank: whether the sample was readable in each upload."""
         self.is_disk_full = False
         self.disk_number = 0
         self.has_outage = self.has_had_outage = False

@@ -14,8 +14,8 @@ class ClientReplies:
         self.sample_counts = set()
         self.uploaded_row_count = 0
         self.summed_windows = set()
-        self.uploaded_samples = set()
-        """Those that a `RowPart` has had since their client last left, or was dropped or revoked."""
+        self.uploaded_samples = {}
+        """The rank of each that a `RowPart` has had since it was last withdrawn, alone or with its client."""
         self._requests = defaultdict(dict)
         """By attempt and window, each client's last one."""
         self._revisions = {}
@@ -68,7 +68,16 @@ class ClientReplies:
     def record_row_part(self, request, part):
         labels = model.decode_values(part.labels)
         self.uploaded_row_count += len(labels)
-        self.uploaded_samples.update(Sample(request.allocation.epoch, *model.get_sample(x)) for x in labels)
+        rows = [row for row in range(len(part.indices) // 4) if row not in part.unreadable_rows]
+        for row, label in zip(rows, labels, strict=True):
+            self.uploaded_samples[Sample(request.allocation.epoch, *model.get_sample(label))] = (
+                part.first_rank + row
+            )
+
+    def withdraw_samples(self, client, is_withdrawn=lambda epoch, rank: True):
+        for sample, rank in list(self.uploaded_samples.items()):
+            if sample.client == client and is_withdrawn(sample.epoch, rank):
+                del self.uploaded_samples[sample]
 
     def check_received_gradient(self, client, key):
         request, gradients = self._backward_requests[client, key.attempt, key.window, key.revision]

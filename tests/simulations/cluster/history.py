@@ -11,6 +11,7 @@ from gpsl.ledger.commands import Allocation
 from gpsl.protocol import client_messages as wire
 from gpsl.protocol import operator_messages as api
 from gpsl.protocol.chain_messages import ConsistencyProof, ProvenLinks
+from gpsl.protocol.stored_rows import RowProgress
 from gpsl.replica.coordinator.membership.timeouts import get_departure_limit_s
 from gpsl.storage.blobs import BlobError, load_blob
 from tests.simulations.cluster import model
@@ -99,6 +100,8 @@ class History:
                         self._check_weights(run_id, message.weights_version, message.weights)
                 case wire.GradientRows() | wire.BackwardRequest():
                     self.replies[run_id].record_request(client, message)
+                case RowProgress():
+                    self.runs[run_id].check_progress(client, message)
                 case wire.UploadGrant():
                     self._coverage["granted parts"] += 1
                 case wire.Departed():

@@ -1,6 +1,7 @@
 """Deliberate coordinator defects that the simulation must detect. Each takes pytest's `monkeypatch`."""
 
 import pytest
+from msgspec.structs import replace
 
 from gpsl.ledger.commands import CommitWindow, UnsealWindows
 from gpsl.ledger.run_state import RunState
@@ -11,6 +12,10 @@ from gpsl.replica.coordinator.epoch import opener as epoch_opener
 from gpsl.replica.coordinator.membership import departures as membership
 from gpsl.replica.coordinator.membership import readmission, sample_reports
 from gpsl.replica.coordinator.operator import operations
+from gpsl.replica.coordinator.prefetch import store
+from gpsl.replica.coordinator.prefetch.store import RowStore
+from gpsl.replica.coordinator.prefetch.streams import find_allocation
+from gpsl.replica.coordinator.prefetch.weights import WeightsCache
 from gpsl.replica.coordinator.proposer import Proposer
 from gpsl.replica.coordinator.run_leader import RunLeader
 from gpsl.replica.coordinator.step import seals
@@ -21,6 +26,7 @@ from gpsl.replica.coordinator.step.seals import Seals
 from gpsl.replica.coordinator.step.window_state import (
     WindowState,
 )
+from gpsl.replica.gateway.store import blocks
 from gpsl.replica.gateway.windows import GatewayWindow
 from gpsl.replica.messages.gateway_messages import ChainExtended
 from gpsl.sampling import deferral
@@ -215,6 +221,40 @@ def ignore_sums_of_earlier_leaders(monkeypatch):
 
 def hold_sealed_windows_without_a_timeout(monkeypatch):
     monkeypatch.setattr(seals, "get_departure_limit_s", lambda _: 0.0)
+
+
+def keep_invalidated_rows(monkeypatch):
+    monkeypatch.setattr(RowStore, "invalidate_rows", lambda *_: None)
+
+
+def keep_rows_of_departed_clients(monkeypatch):
+    def find_any_allocation(run, key):
+        return find_allocation(replace(run, departures={}), key)
+
+    monkeypatch.setattr(store, "find_allocation", find_any_allocation)
+
+
+def keep_deleted_files(monkeypatch):
+    monkeypatch.setattr(blocks, "_delete_ranges", lambda *_: None)
+
+
+def use_rows_of_earlier_weights(monkeypatch):
+    load_weights = WeightsCache.load_weights
+    monkeypatch.setattr(
+        WeightsCache,
+        "load_weights",
+        lambda *arguments: load_weights(*arguments)._replace(weights_id=bytes(32)),
+    )
+
+
+def read_damaged_blocks(monkeypatch):
+    """A block is decrypted without a check of its tag."""
+
+    def decrypt_block(cipher, _, data):
+        nonce, ciphertext = data[: blocks.NONCE_BYTES], data[blocks.NONCE_BYTES :]
+        return cipher.encrypt(nonce, ciphertext, None)[: len(data) - blocks.OVERHEAD_BYTES] * any(nonce)
+
+    monkeypatch.setattr(blocks, "_decrypt_block", decrypt_block)
 
 
 def ignore_deferral_limits(monkeypatch):

@@ -10,7 +10,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from gpsl.ledger import commands
-from gpsl.sampling import iterate_batches
+from gpsl.sampling import build_sample_order, iterate_batches
 from gpsl.sampling.ranks import compute_row_checksum
 from tests.simulations.cluster import model
 from tests.simulations.cluster.guard_checker import GUARDED_REASONS, GuardChecker
@@ -66,6 +66,7 @@ class RunChecker:
         self._extended_total_steps = None
         self.used_samples = {}
         """A dict, to keep the order of use."""
+        self._listed_samples, self._stored_samples, self._dropped_samples = set(), set(), set()
         self._recorded_drops = Counter()
         self._first_sample_counts = None
         self._has_membership_events = False
@@ -171,6 +172,9 @@ class RunChecker:
             case commands.DropSamples():
                 self._check_unreadable_samples(command)
                 self._check_current_loss()
+            case commands.InvalidateRows():
+                ranks = {(command.epoch, rank) for bounds in command.ranges for rank in range(*bounds)}
+                self._replies.withdraw_samples(command.client, lambda *key: key in ranks)
             case commands.AcceptLoss():
                 self._guard.accepted_shortfalls |= command.shortfalls
                 self._guard.accepted_unreadable_counts |= command.unreadable_counts
@@ -216,6 +220,29 @@ class RunChecker:
         verdict = model.choose_verdict(self._training, window, reference.step_count + max(1, step_count))
         require(verdict in ("failed", "diverged"), f"P6: the run is abandoned in window {window}")
         self._coverage[f"trials: {verdict}"] += 1
+
+    def check_progress(self, client, progress):
+        """A client's lookup takes a readable sample as trained if its position is passed and not dropped."""
+        used = list(self.used_samples)[: progress.step * self._training.batch_size]
+        passed, dropped = (
+            {s for positions in ranges if positions for s in self._list_samples(client, positions)}
+            for ranges in ([progress.passed_positions], progress.dropped_positions)
+        )
+        absent_epochs = {p.allocation.epoch for p in progress.dropped_positions if not p.allocation.digest}
+        trained = {s for s in self._listed_samples if s.client == client and s.epoch < progress.epoch}
+        trained = {s for s in (trained | passed) - dropped if s.epoch not in absent_epochs}
+        hidden = {
+            sample for sample in self._stored_samples.intersection(used) if sample.client == client
+        } - trained
+        require(not hidden, f"client {client} is not told that {hidden} were trained on")
+        false = trained.difference(used, self._dropped_samples)
+        require(not false, f"client {client} is told that the unused {false} were trained on")
+
+    def _list_samples(self, client, positions):
+        allocation, seed = positions.allocation, self._training.get_order_seed()
+        head = allocation.head_count, allocation.excluded, allocation.head_indices
+        order = build_sample_order(allocation.sample_count, seed, allocation.epoch, client, *head).tolist()
+        return [Sample(allocation.epoch, client, index) for index in order[positions.start : positions.stop]]
 
     def check_end(self):
         require(self.is_finished, f"the run ended after step {self.reference.step_count} with samples left")
@@ -340,6 +367,7 @@ class RunChecker:
 
     def _close_epoch(self):
         epoch = self.epoch
+        self._listed_samples.update(Sample(epoch.index, c, i) for c in epoch.orders for i in epoch.orders[c])
         if epoch.index < self._training.epochs:
             self.dropped_count += self._missing_counts.total()
             self._coverage["epochs that open without known samples"] += self._missing_counts.total() > 0
@@ -415,6 +443,7 @@ class RunChecker:
             command.row_checksum == compute_row_checksum(np.arange(len(expected)), clients, indices),
             f"P6: window {command.window} used other stored rows than {expected}",
         )
+        self._stored_samples.update(expected)
         return expected
 
     def _check_distinct_samples(self, command, samples):
@@ -459,9 +488,7 @@ class RunChecker:
             self.departures[client] = departure
             self.ever_departed_clients.add(client)
             if departure.reason in ("announced", "operator", "revoked"):
-                self._replies.uploaded_samples -= {
-                    s for s in self._replies.uploaded_samples if s.client == client
-                }
+                self._replies.withdraw_samples(client)
             if departure.reason in ("operator", "revoked"):
                 self.barred_clients.add(client)
             if departure.sample_count is not None:
@@ -571,6 +598,7 @@ class RunChecker:
             )
             epoch.drop_sample(sample)
             self._recorded_drops[client] += is_remaining
+            self._dropped_samples.add(sample)
 
     def _discard_samples(self, positions):
         epoch = self.epoch
@@ -581,6 +609,7 @@ class RunChecker:
             )
             epoch.drop_sample(sample)
             self._discarded_samples.add(sample)
+            self._dropped_samples.add(sample)
             self._recorded_drops[client] += 1
 
     def _remove_client(self, client, withdrawal):

@@ -10,6 +10,7 @@ from gpsl.client.connection.chain import ClientChain
 from gpsl.client.datasets.sample_list import SampleListChangedError
 from gpsl.errors import TaskError
 from gpsl.protocol import client_messages as wire
+from gpsl.protocol.stored_rows import RowsChanged
 from gpsl.sampling import build_sample_order
 from gpsl.sampling.boundary import list_head_candidates, list_tail_candidates
 from gpsl.sampling.permutation import find_head_ranks
@@ -29,6 +30,7 @@ class HashWorker:
         self._index = announcement.client_index
         self._seed = announcement.settings.training.get_order_seed()
         self._orders = {}
+        self._uploads = client.uploads[announcement.run_id, client.disk_number]
         self._unreadable_heads = {}
 
     def take_inventory(self, request):
@@ -126,6 +128,26 @@ class HashWorker:
                 break
         return reply
 
+    def record_progress(self, progress):
+        self._client.check_writable()
+
+    def find_changed_rows(self, stored_ranks, is_new_session):
+        for stored in stored_ranks:
+            yield
+            epoch, order = stored.allocation.epoch, self._get_order(replace(stored.allocation, head_count=0))
+            if ranges := [
+                (rank, rank + 1)
+                for start, stop in stored.ranges
+                for rank in range(start, stop)
+                if self._uploads.get((epoch, rank)) != {order[rank] not in self._client.unreadable_indices}
+            ]:
+                yield RowsChanged(epoch, ranges)
+
+    def handle_invalidation(self, invalidation):
+        for start, stop in invalidation.ranges:
+            for rank in range(start, stop):
+                self._uploads.pop((invalidation.epoch, rank), None)
+
     def run_backward(self, job, gradient_parts):
         yield
         labels = self._load_labels(job.request)
@@ -169,6 +191,8 @@ class HashWorker:
         labels = [model.get_label(self._index, i) for i in indices if i not in client.unreadable_indices]
         activations = [model.compute_uploaded_activation(weight, allocation.epoch, label) for label in labels]
         unreadable_rows = [row for row, index in enumerate(indices) if index in client.unreadable_indices]
+        for row, rank in enumerate(ranks):
+            self._uploads.setdefault((allocation.epoch, rank), set()).add(row not in unreadable_rows)
         return wire.RowPart(
             request.request_id,
             ranks.start,

@@ -125,6 +125,7 @@ class History:
     """By client."""
     builds: list[commands.RecordBuild] = dataclasses.field(default_factory=list)
     activities: dict[int, commands.ClientActivity] = dataclasses.field(default_factory=dict)
+    leads: list[commands.LeadSummary] = dataclasses.field(default_factory=list)
     is_finished: bool = False
     is_stopped: bool = False
     abandonment: commands.AbandonedRun | None = None

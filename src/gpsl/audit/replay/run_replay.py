@@ -119,6 +119,7 @@ class _RunReplay:
                     self._early_stopping.record_build(command.build, self.history.builds[-1].build)
                 self.history.builds.append(command)
             case commands.RecordActivity():
+                self.history.leads += [command.lead] if command.lead else []
                 commands.add_activities(self.history.activities, command.activities.items())
             case commands.StopRun():
                 self.history.is_stopped = True

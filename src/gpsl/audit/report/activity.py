@@ -34,6 +34,22 @@ def create_activity_section(history: History) -> list[Element]:
     return elements
 
 
+def create_lead_section(history: History) -> list[Element]:
+    """Return nothing for a run whose clients have never uploaded ahead."""
+    rows: list[tuple[str | int, ...]] = [
+        (
+            lead.step,
+            lead.min_lead_steps,
+            lead.mean_lead_steps,
+            ", ".join(history.client_names[client] for client in lead.limiting_clients),
+        )
+        for lead in history.leads
+    ]
+    headers = ["Up to step", "Least lead (steps)", "Mean lead (steps)", "Limited most often by"]
+    table = create_table(headers, rows, text_columns=(3,))
+    return [create_details("The lead of the stored rows", table)] if rows else []
+
+
 def create_build_section(history: History) -> list[Element]:
     if not history.builds:
         return [create_note("The ledger has no builds for this run.")]

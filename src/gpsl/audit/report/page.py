@@ -6,7 +6,7 @@ from importlib import resources
 from xml.etree.ElementTree import Element, tostring
 
 from gpsl.audit.replay.history import History
-from gpsl.audit.report.activity import create_activity_section, create_build_section
+from gpsl.audit.report.activity import create_activity_section, create_build_section, create_lead_section
 from gpsl.audit.report.markup import create_details, create_element, create_note, create_table
 from gpsl.audit.report.sampling import create_sampling_section
 from gpsl.audit.report.training import (
@@ -27,7 +27,7 @@ def render_report(result: AuditResult, history: History) -> str:
         "Promises": _create_verdicts(result),
         "Training": create_progress_section(history),
         "Schedule": create_schedule_section(history),
-        "Slowest clinics": create_activity_section(history),
+        "Slowest clinics": create_activity_section(history) + create_lead_section(history),
         "Sampling": create_sampling_section(result),
         "Validation history": create_history_section(history),
         "Validation by clinic size": create_evaluation_section(history),

@@ -36,6 +36,7 @@ from gpsl.protocol.chain_messages import ChainProof, HistoryRequest
 from gpsl.protocol.fixed_point import InvalidGradientError, encode_gradient
 from gpsl.protocol.masking import GradientMasker, add_sum_mask, encode_mask_context
 from gpsl.protocol.package_messages import PackagePart, PackageRequest
+from gpsl.protocol.stored_rows import RowProgress, RowsInvalidated, StoredRanks
 from gpsl.settings import RunSettings
 from gpsl.transport.key_agreement import MaskingKey
 
@@ -54,12 +55,14 @@ class Priority(NamedTuple):
     """Whether the reply carries activations."""
 
 
-Computation = Generator[wire.RowPart | None, None, wire.ClientMessage]
+Computation = Generator[wire.ClientMessage | None, None, wire.ClientMessage | None]
 """Yields between chunks, with a leading part of its reply if one is complete."""
 
 _CONTROL_PRIORITY = Priority(-1, False)
 EARLY_LOAD_PRIORITY = Priority(math.inf, False)
 _VALIDATION_PRIORITY = Priority(math.inf, True)
+_RECHECK_PRIORITY = Priority(math.inf, False)
+_OVERDUE_RECHECK_PRIORITY = Priority(0, False)
 _EMPTY_WEIGHTS = memoryview(b""), hashlib.sha256().digest()
 
 
@@ -96,6 +99,9 @@ class Worker(Protocol):
     def load_early(
         self, request: wire.ForwardRequest, rows: wire.UpcomingRows
     ) -> Generator[None, None, None]: ...
+    def record_progress(self, progress: RowProgress) -> None: ...
+    def find_changed_rows(self, stored_ranks: list[StoredRanks], is_new_session: bool) -> Computation: ...
+    def handle_invalidation(self, invalidation: RowsInvalidated) -> None: ...
     def check_validation_dataset(self) -> None: ...
     def run_validation(
         self, request: wire.ValidationRequest
@@ -157,6 +163,8 @@ class ClientProtocol:
         """Nor those of each uncommitted window."""
         self._row_weights = _EMPTY_WEIGHTS
         """The last ones in a `RowRequest` of the session, and their digest."""
+        self._unfinished_recheck: RowProgress | None = None
+        self._rechecked_session: wire.Announcement | None = None
         self._discard_count = 0
         """Increases whenever the row requests so far are cancelled."""
         self._blocked_s = 0.0
@@ -320,6 +328,11 @@ class ClientProtocol:
                 requested_index = worker.chain.get_first_skipped_index()
                 worker.chain.apply_proof(message)
                 self._request_history(worker.chain, requested_index)
+            case RowProgress():
+                worker.record_progress(message)
+                self._begin_recheck(worker, message)
+            case RowsInvalidated():
+                worker.handle_invalidation(message)
             case _ if self._is_leaving:
                 pass
             case wire.InventoryRequest():
@@ -400,6 +413,23 @@ class ClientProtocol:
                 lambda: self._discard_count == discard_count,
                 request.is_paced,
             )
+
+    def _begin_recheck(self, worker: Worker, progress: RowProgress) -> None:
+        """A recheck runs after the uploads, unless they have kept the previous one from finishing."""
+
+        def run_recheck() -> Computation:
+            is_new_session, self._rechecked_session = (
+                self._rechecked_session is not self.announcement,
+                self.announcement,
+            )
+            yield from worker.find_changed_rows(progress.stored_ranks, is_new_session)
+            self._unfinished_recheck = None
+            return None
+
+        priority = _OVERDUE_RECHECK_PRIORITY if self._unfinished_recheck else _RECHECK_PRIORITY
+        self._unfinished_recheck = progress if progress.stored_ranks and not self._is_leaving else None
+        if self._unfinished_recheck:
+            self._schedule(priority, run_recheck(), lambda: self._unfinished_recheck is progress)
 
     def _begin_backward(self, worker: Worker, request: wire.BackwardRequest) -> None:
         self._neighbor_keys |= request.masking_keys
@@ -521,7 +551,8 @@ class ClientProtocol:
     def _discard_work(self, keeps_session: bool = False) -> None:
         """`keeps_session` discards only the work of the attempt."""
         self._work.clear()
-        self._discard_count += not keeps_session
+        if not keeps_session:
+            self._discard_count, self._unfinished_recheck = self._discard_count + 1, None
         for message in self.uploads.cancel_uploads(keeps_session):
             self._send(message)
 

@@ -4,12 +4,14 @@ import contextlib
 import copy
 import re
 from collections import Counter
-from collections.abc import Iterable, Iterator
-from typing import Any
+from collections.abc import Iterable, Iterator, Sized
+from typing import Any, cast
 
 import numpy as np
 import torch
 from torch.utils.data import ConcatDataset, Subset
+
+from gpsl.sampling.draws import Array
 
 COMPARED_ID_COUNT = 256
 _FILE_SUFFIX = re.compile(r"\.[A-Za-z]\w{1,3}$")
@@ -48,6 +50,20 @@ def iterate_base_datasets(dataset: Any) -> Iterator[Any]:
             yield from iterate_base_datasets(part)
     else:
         yield dataset
+
+
+def iterate_base_rows(dataset: Any, rows: Array) -> Iterator[tuple[Any, Array]]:
+    """Yield each of `iterate_base_datasets`, with its indices of those `rows` of `dataset` that it holds."""
+    if type(dataset) is Subset:
+        base_rows = [int(dataset.indices[row]) for row in rows.tolist()]
+        yield from iterate_base_rows(dataset.dataset, np.array(base_rows, np.int64))
+    elif type(dataset) is ConcatDataset:
+        rows = rows + len(dataset) * (rows < 0)
+        for part, stop in zip(dataset.datasets, dataset.cumulative_sizes, strict=True):
+            start = stop - len(cast(Sized, part))
+            yield from iterate_base_rows(part, rows[(start <= rows) & (rows < stop)] - start)
+    else:
+        yield dataset, rows
 
 
 def has_row_numbers_as_ids(dataset: Any, sample_ids: Iterable[object]) -> bool:

@@ -116,7 +116,7 @@ class OpenEpochs:
         salt: bytes,
         is_synced: bool,
     ) -> None:
-        self.source, self.splits, self._salt, self._is_synced = source, splits, salt, is_synced
+        self.source, self.splits, self.salt, self._is_synced = source, splits, salt, is_synced
         self.lists_directory = state_directory / SAMPLE_LISTS_DIRECTORY_NAME
         self._logs_directory = state_directory / USE_LOGS_DIRECTORY_NAME / run_id.hex()
         self.data_by_epoch: dict[int, EpochData] = {}
@@ -173,8 +173,8 @@ class OpenEpochs:
                     "rows; shuffle or change a copy of cached data, or give the samples ids"
                 )
             data.call_count = self.source.call_count
-        adjacent = {index: other for index, other in self.data_by_epoch.items() if abs(index - epoch) == 1}
-        self.data_by_epoch = adjacent | {epoch: data}
+        kept = {index: other for index, other in self.data_by_epoch.items() if self._is_kept(other, epoch)}
+        self.data_by_epoch = kept | {epoch: data}
         return data
 
     def select_epoch(self, data: EpochData, repeats_load: bool = False) -> EpochData:
@@ -260,12 +260,17 @@ class OpenEpochs:
         samples.save_as(allocation.digest, self.lists_directory)
         return samples
 
+    def _is_kept(self, data: EpochData, loaded_epoch: int) -> bool:
+        """Without ids, another load may not reproduce the list of an epoch that has not closed."""
+        is_open = data.epoch >= self._training_epoch
+        return abs(data.epoch - loaded_epoch) == 1 or (is_open and data.current_list.ids is None)
+
     def _set_dataset(self, data: EpochData, dataset: Dataset[Any]) -> None:
         loader = SampleLoader(dataset, self.source.engine)
         loader.dataset, loader.on_load = copy_wrappers(dataset), self.source.on_load
         with convert_task_errors("get_sample_ids"):
             ids = self.source.get_sample_ids(dataset)
-            samples = SampleList.from_dataset(loader.row_count, ids, self._salt)
+            samples = SampleList.from_dataset(loader.row_count, ids, self.salt)
             data.needs_use_log = needs_use_log(dataset, ids)
         data.dataset, data.loader, data.current_list = dataset, loader, samples
 

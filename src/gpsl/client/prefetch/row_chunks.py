@@ -15,6 +15,8 @@ from gpsl.client.datasets.open_epochs import EpochData, OpenEpochs
 from gpsl.client.datasets.sample_loader import SampleLoader
 from gpsl.client.datasets.unreadable_samples import SampleFailures, find_unreadable_samples
 from gpsl.client.passes.chunks import Chunk, UnreadableChunkError, run_chunk_forward
+from gpsl.client.prefetch.chunk_checksums import compute_content_checksum, compute_version_checksum
+from gpsl.client.upload_records import ChunkState
 from gpsl.data.pixel_digests import ImageSize
 from gpsl.ledger.layout import Layout
 from gpsl.model.tensors import encode_tensor
@@ -44,6 +46,7 @@ class ChunkRows(NamedTuple):
     """Like `activations`, only those of the readable samples."""
     layout: Layout | None
     """None if no sample of the chunk is readable."""
+    state: ChunkState
 
     @property
     def stop_rank(self) -> int:
@@ -86,14 +89,15 @@ def compute_chunk(
     Without `accepts_bursts`, raise `UnreadableBurstError` if its unreadable samples may be an outage.
     """
     errors: dict[int, str] = {}
-    offsets = np.arange(len(chunk.indices))
-    while len(offsets):
+    offsets, batch, activations = np.arange(len(chunk.indices)), None, _EMPTY
+    checksum = compute_version_checksum(chunk, epochs.salt)  # A change during the load must count as later.
+    while len(offsets) and batch is None:
         readable, digests = (
             chunk._replace(first_row=0, indices=chunk.indices[offsets]),
             dict[int, ImageSize](),
         )
         try:
-            _, labels, activations = run_chunk_forward(epochs, readable, weights, digests)
+            inputs, labels, activations = run_chunk_forward(epochs, readable, weights, digests)
         except UnreadableChunkError as error:
             failures = find_unreadable_samples(epochs, chunk.key, [readable], error)
             if failures.burst_size and not accepts_bursts:
@@ -102,8 +106,9 @@ def compute_chunk(
             offsets = np.delete(offsets, list(failures.kinds))
         else:
             images.update(digests)
-            layout = chunk.data.loader.layout
-            return ChunkRows(
-                chunk.first_row, chunk.indices, errors, activations, encode_tensor(labels), layout
-            )
-    return ChunkRows(chunk.first_row, chunk.indices, errors, _EMPTY, _EMPTY, None)
+            batch = inputs, labels
+    unreadable_rows = tuple(sorted(errors))
+    checksum = checksum or compute_content_checksum(chunk, unreadable_rows, batch, epochs.salt)
+    state = ChunkState(chunk.first_row, len(chunk.indices), unreadable_rows, checksum)
+    label_bytes, layout = (encode_tensor(batch[1]), chunk.data.loader.layout) if batch else (_EMPTY, None)
+    return ChunkRows(chunk.first_row, chunk.indices, errors, activations, label_bytes, layout, state)

@@ -9,6 +9,7 @@ from gpsl.client.datasets.open_epochs import OpenEpochs
 from gpsl.client.datasets.unreadable_samples import discard_failed_datasets
 from gpsl.client.passes.byte_parts import join_parts
 from gpsl.client.passes.chunks import InputOutlierError
+from gpsl.client.prefetch.recheck import Rechecker
 from gpsl.client.prefetch.row_chunks import ChunkRows, UnreadableBurstError, compute_chunk, find_chunk
 from gpsl.client.records import MAX_RECORDED_LABEL_BYTES
 from gpsl.client.upload_records import UploadRecord
@@ -32,10 +33,15 @@ class _UnsentRows(NamedTuple):
 
 
 class RowUploader:
-    def __init__(self, epochs: OpenEpochs, append_records: Callable[[list[UploadRecord]], None]) -> None:
-        self._epochs = epochs
+    def __init__(
+        self, epochs: OpenEpochs, rechecker: Rechecker, append_records: Callable[[list[UploadRecord]], None]
+    ) -> None:
+        self._epochs, self._rechecker = epochs, rechecker
         self._append_records = append_records
         self._unsent: _UnsentRows | None = None
+
+    def discard_unsent_rows(self) -> None:
+        self._unsent = None
 
     def upload_rows(
         self, request: wire.RowRequest, link_count: int
@@ -110,9 +116,12 @@ class RowUploader:
         chunk, images, started_at = find_chunk(epochs, data, rank), dict[int, ImageSize](), time.monotonic()
         rows = compute_chunk(epochs, chunk, request.weights, request.accepts_bursts, images)
         if images:
-            epochs.splits.trained_images.add_uploaded_images(images)
+            epochs.splits.trained_images.add_uploaded_images(
+                images, data.epoch, rows.first_rank, rows.stop_rank
+            )
         if data.use_log:
             data.use_log.save_entries()
+        self._rechecker.add_chunk(data.epoch, rows.state)
         now = time.monotonic()
         expires_at = now + max(MIN_RETENTION_S, RETENTION_FACTOR * (now - started_at))
         return _UnsentRows(allocation, request.weights_digest, rows, expires_at)
@@ -150,4 +159,5 @@ def _build_record(request: wire.RowRequest, link_count: int, piece: ChunkRows) -
         piece.indices.tobytes(),
         sorted(piece.errors),
         bytes(piece.labels) if has_small_labels else b"",
+        piece.state,
     )

@@ -20,6 +20,7 @@ from gpsl.storage.files import create_directory, write_file_atomically
 from gpsl.storage.records import encode_record, iterate_records
 
 TRAINED_IMAGES_DIRECTORY_NAME = "trained-images"
+_UPLOAD_STEP = 2**62
 
 
 class _Record(msgspec.Struct, frozen=True, array_like=True):
@@ -29,6 +30,8 @@ class _Record(msgspec.Struct, frozen=True, array_like=True):
     digests: dict[int, ImageSize]
     lost_keys: frozenset[int] = frozenset()
     restored_keys: frozenset[int] = frozenset()
+    uploaded_ranks: tuple[int, int, int] | None = None
+    """The epoch, start and stop of an uploaded chunk. Its `completed_steps` only sorts it after windows."""
 
     def is_withdrawn(self, withdrawals: Sequence[Withdrawal]) -> bool:
         return any(entry.contains_window(self.attempt, self.completed_steps) for entry in withdrawals)
@@ -54,9 +57,13 @@ class TrainedImages:
         """Store the `digests` of a window, unless an earlier window has had them."""
         self._append_record(_Record(1, attempt, completed_steps, digests))
 
-    def add_uploaded_images(self, digests: dict[int, ImageSize]) -> None:
-        """Store `digests` as trained before the first step, because any step may use an uploaded row."""
-        self._append_record(_Record(1, 0, -1, digests))
+    def add_uploaded_images(
+        self, digests: dict[int, ImageSize], epoch: int, start_rank: int, stop_rank: int
+    ) -> None:
+        """Store the `digests` of an uploaded chunk, unless a window or an earlier epoch has had them."""
+        self._append_record(
+            _Record(1, 0, _UPLOAD_STEP + epoch, digests, uploaded_ranks=(epoch, start_rank, stop_rank))
+        )
 
     def add_lost_keys(self, keys: Iterable[int]) -> None:
         known_keys = (record.lost_keys for record in _read_records(self._path))
@@ -79,7 +86,8 @@ class TrainedImages:
         first_steps, self._first_steps = self._first_steps, None
         if first_steps is None or not self._path.exists():
             first_steps = self._open_file()
-        added = {d: size for d, size in digests.items() if first_steps.get(d, 2**63) > completed_steps}
+        known_step = completed_steps - bool(record.uploaded_ranks)  # An epoch uses its chunks in any order.
+        added = {d: size for d, size in digests.items() if first_steps.get(d, 2**63) > known_step}
         if added or record.lost_keys or record.restored_keys:
             with self._path.open("ab") as file:
                 file.write(encode_record(msgspec.msgpack.encode(replace(record, digests=added))))
@@ -93,13 +101,19 @@ class TrainedImages:
         """The images of withdrawn windows must be stored again when they are used."""
         self._first_steps = None
 
-    def read_images(self, step: int, includes_other_runs: bool) -> dict[int, ImageSize]:
-        """Return the digests of the windows that began before `step`."""
+    def read_images(
+        self, step: int, includes_other_runs: bool, has_used_rank: Callable[[int, int, int], bool]
+    ) -> dict[int, ImageSize]:
+        """Return the digests of the windows that began before `step`, and of some uploaded chunks.
+
+        `has_used_rank` selects those by their epoch, start rank and stop rank.
+        """
         withdrawals = self._read_withdrawals() if self._path.exists() else ()
         records = [
             record
             for record in _read_records(self._path)
-            if record.completed_steps < step and not record.is_withdrawn(withdrawals)
+            if (record.completed_steps < step and not record.is_withdrawn(withdrawals))
+            or (record.uploaded_ranks and has_used_rank(*record.uploaded_ranks))
         ]
         records += self._read_other_records() if includes_other_runs else ()
         return {digest: size for record in records for digest, size in record.digests.items()}

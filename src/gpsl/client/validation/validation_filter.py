@@ -2,6 +2,8 @@
 
 import functools
 
+import numpy as np
+
 from gpsl.client.datasets.dataset_source import DatasetSource
 from gpsl.client.datasets.sample_keys import (
     UNREADABLE_KEY,
@@ -15,6 +17,7 @@ from gpsl.client.validation.split_history import SplitHistory
 from gpsl.client.validation.split_listing import BASE_KINDS, ID_KINDS
 from gpsl.client.validation.split_store import SplitStore
 from gpsl.data.pixel_digests import ImageSize, PixelCollector
+from gpsl.ledger.position_ranks import build_rank_mask
 from gpsl.model.loading import convert_task_errors
 from gpsl.protocol.client_messages import SplitContext
 from gpsl.protocol.validation_skips import REMEDY, SKIP_REASONS
@@ -60,7 +63,9 @@ class ValidationFilter:
 
     @functools.cached_property
     def trained_images(self) -> dict[int, ImageSize]:
-        return self._store.trained_images.read_images(self.step, self._context.has_initial_weights)
+        return self._store.trained_images.read_images(
+            self.step, self._context.has_initial_weights, self._has_used_rank
+        )
 
     @functools.cached_property
     def trained_sizes(self) -> set[ImageSize]:
@@ -92,6 +97,17 @@ class ValidationFilter:
         if self._id_keys is not None:
             self._store.record_copies(self._id_keys[copies].tolist())
         return copies
+
+    def _has_used_rank(self, epoch: int, start_rank: int, stop_rank: int) -> bool:
+        """Return whether a step may have used one of these ranks. An early upload alone must skip nothing."""
+        if epoch != self._context.epoch:
+            return self._context.epoch is None or epoch < self._context.epoch
+        return bool(self._is_rank_passed[start_rank:stop_rank].any())
+
+    @functools.cached_property
+    def _is_rank_passed(self) -> Array:
+        positions, seed = self._context.passed_positions, self._source.engine.training.get_order_seed()
+        return build_rank_mask(positions, seed, self._source.client_index) if positions else np.zeros(0, bool)
 
     def _has_trained_image(self, row: int) -> bool:
         with PixelCollector(self.trained_sizes) as digests:

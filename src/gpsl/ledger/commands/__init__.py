@@ -3,7 +3,13 @@
 A step number counts completed steps across epochs, so a command with `step=10` takes effect before step 11.
 """
 
-from gpsl.ledger.commands.activity import ClientActivity, RecordActivity, add_activities, rank_activities
+from gpsl.ledger.commands.activity import (
+    ClientActivity,
+    LeadSummary,
+    RecordActivity,
+    add_activities,
+    rank_activities,
+)
 from gpsl.ledger.commands.base import RecordRequest, RequestedCommand
 from gpsl.ledger.commands.build import Build, RecordBuild
 from gpsl.ledger.commands.codec import (
@@ -71,6 +77,7 @@ from gpsl.ledger.commands.roster import (
     RevokeCertificates,
     RevokeClient,
 )
+from gpsl.ledger.commands.stored_rows import InvalidateRows, PositionRange
 from gpsl.ledger.commands.windows import (
     CommitWindow,
     DiscardSealedWindows,
@@ -107,8 +114,11 @@ __all__ = [
     "DropSamples",
     "InitializeRun",
     "InvalidCommandError",
+    "InvalidateRows",
+    "LeadSummary",
     "OpenEpoch",
     "PauseRun",
+    "PositionRange",
     "Predecessor",
     "PublishWeights",
     "ReadmitClient",

@@ -15,9 +15,21 @@ class ClientActivity(msgspec.Struct, frozen=True, array_like=True, gc=False):
     downloaded_bytes: int = 0
 
 
+class LeadSummary(msgspec.Struct, frozen=True):
+    """For how many steps the stored rows would have lasted, in an interval that ends after `step`."""
+
+    step: int
+    min_lead_steps: int
+    mean_lead_steps: int
+    limiting_clients: list[int]
+    """Those that most often had the least lead."""
+
+
 class RecordActivity(BaseCommand, frozen=True, tag="RecordActivity"):
     activities: dict[int, ClientActivity]
     """By client, since the leader's previous record. They never affect training."""
+    lead: LeadSummary | None = None
+    """None unless clients have uploaded ahead since that record."""
 
 
 def add_activities(

@@ -46,6 +46,7 @@ from gpsl.ledger.commands.roster import (
     RevokeCertificates,
     RevokeClient,
 )
+from gpsl.ledger.commands.stored_rows import InvalidateRows
 from gpsl.ledger.commands.windows import (
     CommitWindow,
     DiscardSealedWindows,
@@ -83,6 +84,7 @@ Command = (
     | DropMissedSamples
     | ReadmitClient
     | DropSamples
+    | InvalidateRows
     | SkipBackward
     | RestoreBackward
     | SealWindow

@@ -66,6 +66,8 @@ def apply_run_command(run: RunState, command: commands.Command, payload: bytes) 
             membership.drop_samples(run, command)
         case commands.DropMissedSamples():
             membership.drop_missed_samples(run, command)
+        case commands.InvalidateRows():
+            pass  # Each replica's row store acts on it.
         case commands.AcceptLoss():
             membership.accept_loss(run, command)
         case commands.AcceptInputs():

@@ -47,6 +47,7 @@ def append_block(run: RunState, command: commands.DrawBlock) -> None:
 def begin_pending_epoch(run: RunState) -> None:
     assert run.opening
     run.closed_epoch_losses = run.get_epoch_losses()
+    _drop_remaining_positions(run)
     unreadable_counts = run.get_unreadable_counts()
     for client in run.accepted_unreadable_counts.keys() - run.departures.keys():
         count = min(run.accepted_unreadable_counts[client], unreadable_counts.get(client, 0))
@@ -71,6 +72,15 @@ def reopen_epoch(run: RunState, command: commands.ReopenEpoch) -> None:
     _end_departures(run, command.allocations)
     for client in filter(previous.get_allocation, run.departures):
         run.epoch.schedule.is_active[client] = False
+
+
+def _drop_remaining_positions(run: RunState) -> None:
+    """Record what the departed clients have left unused in the epoch that closes."""
+    for client in run.departures if run.epoch else ():
+        passed = run.get_passed_positions(client)
+        allocation = passed.allocation if passed else Allocation(run.next_epoch_index - 1, 0, b"")
+        dropped = commands.PositionRange(allocation, passed.stop if passed else 0, allocation.sample_count)
+        run.dropped_positions.setdefault(client, []).append(dropped)
 
 
 def _set_epoch(run: RunState, index: int, allocations: list[Allocation | None]) -> None:

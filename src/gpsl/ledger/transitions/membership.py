@@ -56,7 +56,12 @@ def drop_samples(run: RunState, command: commands.DropSamples) -> None:
 
 def drop_missed_samples(run: RunState, command: commands.DropMissedSamples) -> None:
     assert run.epoch and command.client in run.departures
+    start = int(run.epoch.schedule.positions[command.client])
     run.epoch.schedule.drop_missed_samples(command.client)
+    if positions := run.get_passed_positions(command.client):
+        run.dropped_positions.setdefault(command.client, []).append(
+            msgspec.structs.replace(positions, start=start)
+        )
     if run.departures[command.client].reason in commands.GUARDED_REASONS:
         counts = run.epoch.guarded_missed_counts
         counts[command.client] = counts.get(command.client, 0) + command.sample_count

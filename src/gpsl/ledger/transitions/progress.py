@@ -47,6 +47,9 @@ def commit_window(run: RunState, command: commands.CommitWindow, payload: bytes)
     run.is_exact &= _is_window_exact(run, command.step_count)
     run.step_count += command.step_count
     run.window_count += 1
+    if run.planned_windows[0].trains_client:
+        run.last_trained_version = run.window_count
+    run.has_stored_windows |= command.row_checksum is not None
     run.mean_loss, run.rate_change = command.mean_loss, None
     run.committed_gradient_exponents = run.gradient_exponents
     run.state_digest = command.state_digest

@@ -5,9 +5,9 @@ clients that the next commit lacks. The figures reach the ledger periodically an
 a failover loses those of the last interval.
 """
 
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 
-from gpsl.ledger.commands import ClientActivity, RecordActivity, add_activities
+from gpsl.ledger.commands import ClientActivity, LeadSummary, RecordActivity, add_activities
 from gpsl.replica.coordinator.environment import Environment, broadcast_command
 from gpsl.replica.coordinator.proposer import Proposer
 from gpsl.replica.messages.gateway_messages import ClientTraffic, ReportTraffic
@@ -18,7 +18,13 @@ RECORD_INTERVAL_S = 300.0
 
 
 class ActivityRecorder:
-    def __init__(self, proposer: Proposer, environment: Environment) -> None:
+    def __init__(
+        self,
+        proposer: Proposer,
+        environment: Environment,
+        take_lead_summary: Callable[[], LeadSummary | None] = lambda: None,
+    ) -> None:
+        self._take_lead_summary = take_lead_summary
         self._proposer = proposer
         self._environment = environment
         self._unrecorded: dict[int, ClientActivity] = {}
@@ -54,7 +60,7 @@ class ActivityRecorder:
         # The reply may be to the poll of an earlier term or run.
         self._pending_reply_count = max(0, self._pending_reply_count - 1)
         if self._is_record_due and not self._pending_reply_count:
-            self._proposer.propose(RecordActivity(self._unrecorded))
+            self._proposer.propose(RecordActivity(self._unrecorded, self._take_lead_summary()))
             self._unrecorded, self._is_record_due = {}, False
             self._recorded_at = self._environment.get_time()
 

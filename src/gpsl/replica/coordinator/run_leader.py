@@ -26,8 +26,10 @@ from gpsl.replica.coordinator.membership.session_arbiter import SessionArbiter
 from gpsl.replica.coordinator.membership.sessions import Sessions
 from gpsl.replica.coordinator.membership.timeouts import ClientTimers
 from gpsl.replica.coordinator.prefetch.copier import RowCopier
+from gpsl.replica.coordinator.prefetch.lead_meter import LeadMeter
 from gpsl.replica.coordinator.prefetch.lookahead import Lookahead
 from gpsl.replica.coordinator.prefetch.prefetcher import Prefetcher
+from gpsl.replica.coordinator.prefetch.rechecks import Rechecks
 from gpsl.replica.coordinator.prefetch.store import RowStore, TransferEvent
 from gpsl.replica.coordinator.prefetch.validation_streams import ValidationReader
 from gpsl.replica.coordinator.proposer import Proposer
@@ -96,7 +98,6 @@ class RunLeader:
         """Set outside the training hours."""
         self._accepted_returns = run.accepts_returns
         self.speed_meter = SpeedMeter()
-        self.activity = ActivityRecorder(proposer, environment)
         self.changes = RowChanges(run, proposer, self, environment.get_time)
         self.membership = Membership(run, proposer, self.sessions, self.changes, environment.get_time())
         self.arbiter = SessionArbiter(
@@ -105,6 +106,9 @@ class RunLeader:
         self._deferrals = Deferrals(run, self.changes, self.sessions, self.arbiter)
         self.reports = SampleReports(run, self.membership, self.changes, self.arbiter)
         self.prefetcher = Prefetcher(self, store, copier, prepared.sizes.client_weight_bytes)
+        self.rechecks = Rechecks(self, proposer, self.changes, self.prefetcher, environment.get_time())
+        self.lead_meter = LeadMeter(self.committed_run, self.prefetcher)
+        self.activity = ActivityRecorder(proposer, environment, self.lead_meter.take_summary)
         self.admissions = Admissions(proposer, self.sessions, self.arbiter, self.changes, self.membership)
         self.opener = EpochOpener(
             proposer, prepared, environment, self.sessions, self.arbiter, self.membership, self.fail_run
@@ -225,6 +229,8 @@ class RunLeader:
         is_trainer_busy = any(window.state in TRAINER_STATES for window in windows)
         self.activity.handle_tick(() if is_trainer_busy else self.find_awaited_clients()[0])
         self.admissions.handle_tick(now)
+        self.rechecks.handle_tick(now)
+        self.lead_meter.handle_tick(now)
         self.membership.timers.propose_record(self.proposer, self.membership.presence.offline_clients)
         if self.run.is_finished or self.run.is_paused or self.resumes_at:
             self.speed_meter.discard_round()
@@ -303,6 +309,7 @@ class RunLeader:
             propose_blocks(self.proposer, self.pipeline.needs_slots)
         self.prefetcher.process_changes(not (self.run.is_finished or self.run.is_paused or self.resumes_at))
         self.background.run_actions()
+        self.rechecks.report_last_step()
         self.activity.set_training(phase is not LeaderPhase.IDLE)
         if not self.resumes_at:
             self._advance_evaluation()

@@ -2,6 +2,7 @@
 
 from gpsl.protocol import client_messages as wire
 from gpsl.protocol import error_codes
+from gpsl.protocol.stored_rows import RowsChanged
 from gpsl.replica.coordinator.run_leader import RunLeader
 from gpsl.replica.coordinator.step.window import Window
 from gpsl.replica.coordinator.step.window_state import (
@@ -83,6 +84,7 @@ def _open_session(leader: RunLeader, gateway: int, event: local.SessionOpened) -
     leader.admissions.handle_session_opened(client)
     leader.prefetcher.handle_session_opened(client)
     leader.lookahead.handle_session_opened(client)
+    leader.rechecks.send_progress(client)
     if leader.pipeline:
         leader.pipeline.requests.repeat_requests(client)
         leader.changes.seals.repeat_requests(client, leader.pipeline)
@@ -136,6 +138,8 @@ def _handle_client_event(leader: RunLeader, client: int, event: wire.ClientEvent
             if event.reason == "announced" and leader.pipeline and leader.changes.repeats_sealed_windows:
                 leader.pipeline.requests.repeat_requests(client)  # It has discarded them.
             leader.membership.handle_leave(client, event)
+        case RowsChanged():
+            leader.rechecks.handle_changed_rows(client, event)
         case wire.DatasetLoaded():
             timeout_s = leader.run.settings.cluster.departure_timeout_s
             leader.membership.timers.record_load(client, event.duration_s, timeout_s)

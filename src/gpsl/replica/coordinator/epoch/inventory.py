@@ -211,7 +211,13 @@ def get_current_limits(run: RunState) -> tuple[float | None, float | None]:
 
 
 def build_split_context(run: RunState, client: int, step: int) -> SplitContext:
-    return SplitContext(step, run.split_summaries.get(client, b""), run.initial_weights_digest is not None)
+    return SplitContext(
+        step,
+        run.split_summaries.get(client, b""),
+        run.initial_weights_digest is not None,
+        run.epoch.index if run.epoch else 0,
+        run.get_passed_positions(client),
+    )
 
 
 def collect_split_summaries(inventories: dict[int, Inventory]) -> dict[int, bytes]:

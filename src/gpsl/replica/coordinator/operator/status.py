@@ -107,6 +107,19 @@ def build_leader_status(state: ClusterState, leader: RunLeader, has_validation: 
         ],
         resumes_at=leader.resumes_at,
         speed=leader.speed_meter.estimate_speed(length, holdings),
+        prefetch=_build_prefetch_status(leader, names),
+    )
+
+
+def _build_prefetch_status(leader: RunLeader, names: list[str]) -> api.PrefetchStatus | None:
+    meter, store = leader.lead_meter, leader.prefetcher.store
+    if meter.lead_steps is None:
+        return None
+    clients = [
+        api.LimitingClient(names[c], steps, c in leader.sessions) for steps, c in meter.limiting_clients
+    ]
+    return api.PrefetchStatus(
+        meter.lead_steps, clients, store.disk_bytes, store.memory_bytes, store.disk_problem
     )
 
 

@@ -51,8 +51,8 @@ class Prefetcher:
         self.copier = copier
         self._leader = leader
         self._run = run = leader.committed_run
-        self._weights = WeightsCache(weight_bytes, leader.environment.read_blob)
         self._uploads = UploadScheduler(run, store, copier, leader.sessions, leader.environment)
+        self._weights = WeightsCache(run, weight_bytes, leader.environment.read_blob)
         self._feeder = WindowFeeder(run, store, self._weights, leader.environment)
         self.final_weights: RowWeights | None = None
         self._targets: dict[int, list[Target]] = {}

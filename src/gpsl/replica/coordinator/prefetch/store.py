@@ -246,6 +246,8 @@ class RowStore:
                 byte_count = row_count * self.block_format.row_dtype.itemsize
                 if byte_count >= PRUNE_FRACTION * (self.disk_bytes + self.memory_bytes):
                     self._prune_streams()
+        elif isinstance(command, commands.InvalidateRows):
+            self.invalidate_rows(command.client, command.epoch, command.ranges)
         elif isinstance(command, commands.DepartClients):
             self._record_withdrawal(departure.client for departure in command.departures)
             self._prune_streams()

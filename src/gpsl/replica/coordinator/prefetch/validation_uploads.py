@@ -9,6 +9,8 @@ Rules:
 
 import dataclasses
 
+import msgspec
+
 from gpsl.ledger.commands import VALIDATION_EPOCH, Allocation, RecordValidationUploads, ValidationUpload
 from gpsl.protocol.client_messages import ValidationReply
 from gpsl.replica.coordinator.environment import Environment
@@ -136,6 +138,7 @@ class ValidationUploader:
     def _request_rows(self, client: int) -> None:
         upload = self._uploads[client]
         context = build_split_context(self._run, client, self._run.step_count + 1)  # It follows all uploads.
+        context = msgspec.structs.replace(context, epoch=None)  # The rows must hold for later steps too.
         upload.requests.send_request(
             client, upload.upload_id, upload.weights.version, upload.weights.content, upload.next_row, context
         )

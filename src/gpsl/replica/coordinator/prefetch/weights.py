@@ -13,7 +13,9 @@ CHECKED_WINDOWS = 8
 
 class RowWeights(NamedTuple):
     weights_id: bytes
-    """A hash of the weights without their moving average, which changes with every commit."""
+    """A hash of the weights without their moving average, which changes with every commit.
+
+    It ends with their last trained version: the audit cannot tell that an update has changed no weight."""
     version: int
     digest: bytes
     content: memoryview
@@ -30,20 +32,22 @@ def has_final_weights(run: RunState) -> bool:
 class WeightsCache:
     """Returns the same blob for consecutive versions with equal `weights_id`, so a session gets it once."""
 
-    def __init__(self, weight_bytes: int, read_blob: Callable[[bytes], bytes]) -> None:
+    def __init__(self, run: RunState, weight_bytes: int, read_blob: Callable[[bytes], bytes]) -> None:
         """`weight_bytes` is the size of the weights without their average."""
-        self._weight_bytes = weight_bytes
+        self._run, self._weight_bytes = run, weight_bytes
         self._read_blob = read_blob
-        self._weights: dict[bytes, RowWeights] = {}
-        """By digest, oldest first."""
+        self._weights: dict[tuple[int, bytes], RowWeights] = {}
+        """By last trained version and digest, oldest first."""
 
     def load_weights(self, version: int, digest: bytes, content: memoryview | None = None) -> RowWeights:
-        if (weights := self._weights.pop(digest, None)) is None:
+        trained_version = min(version, self._run.last_trained_version)
+        if (weights := self._weights.pop(key := (trained_version, digest), None)) is None:
             content = memoryview(self._read_blob(digest)) if content is None else content
-            weights_id = hashlib.sha256(content[: self._weight_bytes]).digest()
+            weights_id = hashlib.sha256(content[: self._weight_bytes]).digest()[:24]
+            weights_id += trained_version.to_bytes(8)
             equal_weights = (other for other in self._weights.values() if other.weights_id == weights_id)
             weights = next(equal_weights, RowWeights(weights_id, version, digest, content))
-        self._weights = dict([*self._weights.items(), (digest, weights)][-MAX_CACHED_WEIGHTS:])
+        self._weights = dict([*self._weights.items(), (key, weights)][-MAX_CACHED_WEIGHTS:])
         return weights
 
     def load_final_weights(self, run: RunState) -> RowWeights | None:

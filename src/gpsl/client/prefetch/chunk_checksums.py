@@ -1,0 +1,59 @@
+"""Summarizes the samples behind a chunk's rows, so that a recheck can tell whether they have changed."""
+
+import hashlib
+from typing import Any
+
+import torch
+from torch.utils._pytree import tree_leaves
+
+from gpsl.client.datasets.dataset_layers import iterate_base_rows
+from gpsl.client.datasets.sample_loader import raise_if_host_error
+from gpsl.client.passes.chunks import Chunk
+from gpsl.client.passes.inputs import iterate_tensors
+from gpsl.model.loading import convert_task_errors
+from gpsl.model.tensors import encode_tensor
+from gpsl.protocol.checksum import compute_checksum, split_bytes
+
+CHECKSUM_BYTES = 8
+
+
+def compute_version_checksum(chunk: Chunk, salt: bytes) -> bytes | None:
+    """Return a checksum that needs no load, or None if the dataset has no `get_sample_versions`."""
+    rows = chunk.dataset_rows
+    digest = hashlib.sha256(salt + (rows < 0).tobytes())
+    try:
+        groups = list(iterate_base_rows(chunk.data.loader.dataset, rows[rows >= 0]))
+    except (LookupError, TypeError, ValueError):  # A `Subset` has an invalid index, which the load reports.
+        return None
+    for dataset, base_rows in groups:
+        if not _has_sample_versions(type(dataset)):
+            return None
+        try:
+            versions = dataset.get_sample_versions(base_rows)
+            digest.update(versions)
+        except Exception as error:
+            raise_if_host_error(error)
+            with convert_task_errors("get_sample_versions"):
+                raise
+    return digest.digest()[:CHECKSUM_BYTES]
+
+
+def compute_content_checksum(
+    chunk: Chunk, unreadable_rows: tuple[int, ...], batch: tuple[Any, torch.Tensor] | None, salt: bytes
+) -> bytes:
+    """`batch` has the inputs and labels of the samples of `chunk` outside the offsets `unreadable_rows`."""
+    failures = [chunk.data.is_unreadable(int(chunk.indices[row])) for row in unreadable_rows]
+    texts = [leaf for leaf in tree_leaves(batch) if isinstance(leaf, str | bytes | int)]
+    slices = (part for tensor in iterate_tensors(batch) for part in split_bytes(encode_tensor(tensor)))
+    summary = salt + ascii((failures, texts)).encode() + compute_checksum(slices)
+    return hashlib.sha256(summary).digest()[:CHECKSUM_BYTES]
+
+
+def _has_sample_versions(dataset_type: type) -> bool:
+    """A subclass that loads its samples differently may read data that the inherited method omits."""
+    for base in dataset_type.__mro__:
+        if "get_sample_versions" in vars(base):
+            return True
+        if "__getitem__" in vars(base) or "load_batch" in vars(base):
+            break
+    return False

@@ -1,0 +1,23 @@
+"""The ledger's part in the rows that clients upload for windows without a backward phase."""
+
+import msgspec
+
+from gpsl.ledger.commands.base import BaseCommand
+from gpsl.ledger.commands.epochs import Allocation
+
+
+class PositionRange(msgspec.Struct, frozen=True, array_like=True):
+    """Consecutive positions in the sample order of one client and epoch."""
+
+    allocation: Allocation
+    start: int
+    stop: int
+
+
+class InvalidateRows(BaseCommand, frozen=True, tag="InvalidateRows"):
+    """Makes every replica delete stored rows whose samples have changed. It changes no batch."""
+
+    client: int
+    epoch: int
+    ranges: list[tuple[int, int]]
+    """Start and stop ranks."""

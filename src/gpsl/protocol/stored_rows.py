@@ -1,0 +1,53 @@
+"""The messages by which a client learns the state of its uploaded rows, and withdraws changed ones."""
+
+from typing import Annotated
+
+import msgspec
+from msgspec import Meta
+
+from gpsl.ledger.commands import Allocation, PositionRange
+from gpsl.transport.framing import Message
+
+MAX_RECHECK_INTERVAL_S = 300.0
+MAX_CHANGED_RANGES = 1024
+
+_Count = Annotated[int, Meta(ge=0, lt=2**32)]
+
+
+class StoredRanks(msgspec.Struct, frozen=True, array_like=True):
+    """The uncommitted rows of one epoch that the replicas hold."""
+
+    allocation: Allocation
+    ranges: list[tuple[int, int]]
+    """Start and stop ranks, ascending."""
+
+
+class RowProgress(Message, tag="RowProgress"):
+    """The committed state of a client's rows. Sent in each session, periodically, and at the run's end."""
+
+    step: int
+    epoch: int
+    passed_positions: PositionRange | None
+    """Those of `epoch` whose slots have committed. None if the client is not a member of it."""
+    dropped_positions: list[PositionRange]
+    """Those of any epoch that the client's absences have dropped."""
+    stored_ranks: list[StoredRanks]
+    """The client checks that their samples are unchanged."""
+
+
+class RowsChanged(Message, tag="RowsChanged"):
+    """The samples of these ranks differ from the uploaded rows. A later recheck repeats a lost report."""
+
+    epoch: _Count
+    ranges: Annotated[list[tuple[_Count, _Count]], Meta(max_length=MAX_CHANGED_RANGES)]
+
+
+class RowsInvalidated(Message, tag="RowsInvalidated"):
+    """No later step uses a row of these ranks that was uploaded before this message."""
+
+    epoch: int
+    ranges: list[tuple[int, int]]
+
+
+def get_recheck_interval_s(departure_timeout_s: float) -> float:
+    return min(MAX_RECHECK_INTERVAL_S, departure_timeout_s)

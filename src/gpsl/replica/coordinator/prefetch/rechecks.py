@@ -1,0 +1,83 @@
+"""Tells each client which of its rows have trained and which are stored, and deletes those that it withdraws.
+
+The deletion is a ledger entry, so that no follower's copy brings a withdrawn row back after a failover.
+"""
+
+import functools
+
+from gpsl.ledger.commands import InvalidateRows
+from gpsl.protocol.stored_rows import (
+    RowProgress,
+    RowsChanged,
+    RowsInvalidated,
+    StoredRanks,
+    get_recheck_interval_s,
+)
+from gpsl.replica.coordinator.prefetch.prefetcher import Prefetcher
+from gpsl.replica.coordinator.proposer import Proposer
+from gpsl.replica.coordinator.step.row_changes import Leader, RowChanges
+
+
+class Rechecks:
+    def __init__(
+        self, leader: Leader, proposer: Proposer, changes: RowChanges, prefetcher: Prefetcher, now: float
+    ) -> None:
+        assert proposer.committed.run
+        self._leader, self._proposer, self._changes, self._prefetcher = leader, proposer, changes, prefetcher
+        self._run = proposer.committed.run
+        self._last_tick_time = now
+        self._due_client = 0.0
+        """Passes all clients once in each interval, so that their rechecks are spread evenly."""
+        self._was_idle = self._is_idle
+
+    @property
+    def _is_idle(self) -> bool:
+        return self._run.is_finished or self._run.is_paused
+
+    def send_progress(self, client: int) -> None:
+        run = self._run
+        if client not in self._leader.sessions or not (run.has_stored_windows or self._prefetcher.is_active):
+            return
+        positions = run.get_passed_positions(client)
+        stored_ranks = [
+            StoredRanks(allocation, ranges)
+            for allocation in (positions and positions.allocation, *run.list_future_allocations(client))
+            if allocation and (ranges := self._prefetcher.list_stored_ranges(client, allocation))
+        ]
+        epoch, dropped_positions = run.epoch.index if run.epoch else 0, run.dropped_positions.get(client, [])
+        self._leader.sessions.send_request(
+            client, RowProgress(run.step_count, epoch, positions, dropped_positions, stored_ranks)
+        )
+
+    def handle_tick(self, now: float) -> None:
+        client_count = len(self._proposer.committed.clients)
+        interval_s = get_recheck_interval_s(self._run.settings.cluster.departure_timeout_s)
+        stop = self._due_client + client_count * min(1.0, (now - self._last_tick_time) / interval_s)
+        for client in () if self._run.is_finished else range(int(self._due_client), int(stop)):
+            self.send_progress(client % client_count)
+        self._last_tick_time, self._due_client = now, stop
+
+    def report_last_step(self) -> None:
+        """Call this after each commit. It acts once when the run has finished or paused."""
+        if self._is_idle and not self._was_idle:
+            for client in range(len(self._proposer.committed.clients)):
+                self.send_progress(client)
+        self._was_idle = self._is_idle
+
+    def handle_changed_rows(self, client: int, report: RowsChanged) -> None:
+        if ranges := [(start, stop) for start, stop in report.ranges if start < stop]:
+            command = InvalidateRows(client, report.epoch, ranges)
+            self._changes.submit_change(functools.partial(self._propose_invalidation, command))
+
+    def _propose_invalidation(self, command: InvalidateRows) -> None:
+        """An open window may hold the rows. The next attempt starts only after `command` has committed."""
+        run, pipeline = self._proposer.proposed.run, self._leader.pipeline
+        if run is None or run.run_id != self._run.run_id or run.is_finished:
+            return
+        self._proposer.propose(command)
+        if pipeline and command.epoch <= (run.opening.epoch if run.opening else run.next_epoch_index - 1):
+            self._leader.discard_speculation()
+        confirmation = RowsInvalidated(command.epoch, command.ranges)
+        self._proposer.call_when_committed(
+            lambda: self._leader.sessions.send_request(command.client, confirmation)
+        )
