@@ -58,7 +58,7 @@ class Clinic:
 
     def request_rows(self, attempt=1):
         job = create_work(self.allocation, range(self.allocation.sample_count))
-        job.request.spec = wire.WindowSpec(attempt, self.step, self.step, 0, bytes(32), trains_client=False)
+        job.request.spec = wire.WindowSpec(attempt, self.step, self.step, 0, bytes(32))
         return get_numbers(finish_job(self.worker.run_forward(job)))
 
     def commit_step(self):

@@ -193,7 +193,6 @@ class ClientWorker:
         self._engine.discard_windows(job.link_count - 1)
         if request.revision:
             self._engine.discard_chunks([chunk.key for chunk in chunks])
-        backward_attempt = request.spec.attempt if request.spec.trains_client else None
         activation_parts: list[memoryview] = []
         images: dict[int, ImageSize] = {}
         label_parts = []
@@ -203,12 +202,11 @@ class ClientWorker:
                     if activation_parts:
                         yield
                     inputs, labels, activations = run_chunk_forward(
-                        self._epochs, chunk, request.weights, images, backward_attempt
+                        self._epochs, chunk, request.weights, images, request.spec.attempt
                     )
                     activation_parts.append(activations)
                     label_parts.append(encode_tensor(labels))
-                    if request.spec.trains_client:
-                        self._engine.cache.put_inputs(request.spec.attempt, chunk.key, inputs)
+                    self._engine.cache.put_inputs(request.spec.attempt, chunk.key, inputs)
         except InputOutlierError as error:
             return error.build_report(request.spec.attempt, request.spec.window)
         except UnreadableChunkError as error:

@@ -57,7 +57,7 @@ class WindowSpec(msgspec.Struct, frozen=True, array_like=True):
     weights_version: int
     weights_digest: bytes
     trains_client: bool = True
-    """If False, the forward reply ends the client's part of the window."""
+    """If False, the row store fills the window, and no client gets this spec."""
     sealed_attempt: int = 0
     """If not 0, this repeats a window that was sealed in that attempt, and needs the same labels."""
 

@@ -388,10 +388,9 @@ class ClientProtocol:
         previous = self._work.get(spec.window)
         is_recorded = bool(previous and previous.is_recorded and request.first_row)
         self._work[spec.window] = job = WindowJob(request, worker.chain.link_count, is_recorded)
-        has_backward = spec.trains_client and request.row_count
         self._schedule(
             Priority(spec.window, True),
-            worker.run_forward(job) if has_backward else self._finish_job(job, worker.run_forward(job)),
+            worker.run_forward(job) if request.row_count else self._finish_job(job, worker.run_forward(job)),
             lambda: self._work.get(spec.window) is job and not job.is_backward,
             request.is_paced,
             request.first_row,
