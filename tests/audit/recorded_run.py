@@ -107,7 +107,8 @@ class RecordedRun:
         self.append(commands.DrawBlock(epoch, sequence.block_count, slots.tobytes()))
 
     def select_samples(self, sample_count, cursor=None):
-        while (selection := self.state.epoch.schedule.select_samples(sample_count, cursor)) is None:
+        schedule, skips = self.state.epoch.schedule, not self.state.planned_windows[0].trains_client
+        while (selection := schedule.select_samples(sample_count, cursor, skips_void_slots=skips)) is None:
             self.append_block()
         return selection
 
@@ -195,6 +196,7 @@ class RecordedRun:
                     1.8e9,
                     self.schedules.get(window),
                     state.list_planned_steps()[-1],
+                    skips_void_slots=not state.planned_windows[0].trains_client,
                 )
             )
             window_count -= 1

@@ -62,7 +62,7 @@ class StoreFaultInjector(ClusterFaultInjector):
             self._fill_store,
             self._delay_store,
         ]
-        self._client_faults += [*self._store_faults, *[self._switch_off, self._toggle_sample] * 3]
+        self._client_faults += [*self._store_faults, *[self._switch_off, self._toggle_samples] * 3]
 
     def _choose_replica(self):
         nodes = [
@@ -100,10 +100,14 @@ class StoreFaultInjector(ClusterFaultInjector):
         client.kill(resets_connections=self._random.random() < 0.5)
         self._scheduler.schedule(duration, client.start)
 
-    def _toggle_sample(self, *_):
-        if self._scenario.unreadable_samples:
-            client, index = self._random.choice(self._scenario.unreadable_samples)
-            self._simulation.clients[client].unreadable_indices ^= {index}
+    def _toggle_samples(self, _, duration):
+        """Delete or restore one client's samples. It rechecks its uploads when it reconnects."""
+        if samples := self._scenario.unreadable_samples:
+            client_index, _ = self._random.choice(samples)
+            client = self._simulation.clients[client_index]
+            client.unreadable_indices ^= {index for owner, index in samples if owner == client_index}
+            if client.process:
+                self._break_connection(client, duration)
 
 
 class OffPeriodInjector(StoreFaultInjector):
