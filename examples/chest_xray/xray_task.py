@@ -49,6 +49,9 @@ class XraySettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """The values that a clinic sends for each 2 x 2 patch at the cut. ResNet-18's layer1 has 256.
     Off by default because it adds two layers to timm's model, and costs a short run accuracy. Use it for
     thousands of steps on slow links. See journal/decisions/xray-bytes.md."""
+    freeze_client_layers: bool = False
+    """Keeps the pretrained weights of the clinics' layers, so that clinics can upload ahead and be offline.
+    Off because it costs accuracy at a late cut. See journal/decisions/frozen-xray.md."""
     image_size: Annotated[int, msgspec.Meta(ge=32, le=2048)] = 224
     learning_rate: Annotated[float, msgspec.Meta(gt=0)] = 1e-3
     dropout: Annotated[float, msgspec.Meta(ge=0, lt=1)] = 0.0
@@ -156,7 +159,7 @@ class ChestXrayTask(gpsl.Task):
     def build_client_model(self) -> torch.nn.Module:
         model = gpsl.freeze_batch_norm(self._build_halves()[0])
         model.register_forward_pre_hook(convert_to_channels_last)
-        return model
+        return model.requires_grad_(False) if self.settings.freeze_client_layers else model
 
     def build_server_model(self) -> torch.nn.Module:
         return self._build_halves()[1]

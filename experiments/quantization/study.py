@@ -24,6 +24,9 @@ CUTS = {
     "layer2": {"cut": "layer2"},
     "bottleneck_32": {"cut": "layer1", "bottleneck_channels": 32},
     "bottleneck_80": {"cut": "layer1", "bottleneck_channels": 80},
+    "bottleneck_128": {"cut": "layer1", "bottleneck_channels": 128},
+    "stem_bottleneck_80": {"cut": "maxpool", "bottleneck_channels": 80},
+    "stem_bottleneck_128": {"cut": "maxpool", "bottleneck_channels": 128},
 }
 BATCH_SIZE, TEST_BATCH_COUNT = 32, 100
 LEARNING_RATE = 3.5e-4
@@ -44,7 +47,7 @@ def iterate_batches(radiographs, batch_count, seed):
 def train_model(arguments, splits, seed):
     classes = list(map(str, range(findings.CLASS_COUNT)))
     config = {"weights": arguments.weights, "classes": classes, "learning_rate": LEARNING_RATE}
-    config |= CUTS[arguments.cut]
+    config |= CUTS[arguments.cut] | {"freeze_client_layers": arguments.frozen}
     task = load_task(RunSettings(TrainingSettings(task="xray_task:ChestXrayTask", seed=seed), task=config))
     client, server = task.build_client_model().train(), task.build_server_model().train()
     model = torch.nn.Sequential(client, server).to(memory_format=torch.channels_last)
@@ -55,7 +58,8 @@ def train_model(arguments, splits, seed):
         activations = client(images)
         received = transmit_rows(activations, arguments.activations).requires_grad_()
         task.compute_loss(server(received), labels).backward()
-        activations.backward(transmit_rows(received.grad, arguments.gradients))
+        if activations.requires_grad:
+            activations.backward(transmit_rows(received.grad, arguments.gradients))
         step_optimizer(optimizer)
         scheduler.step()
     # As the exported model runs: without quantization.
@@ -73,6 +77,7 @@ def main():
     parser.add_argument("seeds", type=int, nargs="+")
     parser.add_argument("--weights", default="hf:timm/resnet18.a1_in1k")
     parser.add_argument("--cut", choices=CUTS, default="bottleneck_80")
+    parser.add_argument("--frozen", action="store_true", help="freeze the client layers")
     parser.add_argument("--activations", default="qint4")
     parser.add_argument("--gradients", default="qint4")
     parser.add_argument("--steps", type=int, default=400)
@@ -82,7 +87,7 @@ def main():
     splits = findings.read_radiographs(arguments.radiograph_directory)
     for seed in arguments.seeds:
         metrics = train_model(arguments, splits, seed)
-        keys = ("cut", "steps", "activations", "gradients")
+        keys = ("cut", "frozen", "steps", "activations", "gradients")
         result = {"seed": seed} | {key: getattr(arguments, key) for key in keys}
         print(json.dumps(result | {name: round(value, 5) for name, value in metrics.items()}), flush=True)
 
