@@ -14,7 +14,8 @@ from torch import nn
 from torch.optim import SGD, AdamW, Optimizer
 
 from experiments.client_update.fisher import COLUMN_DAMPING, ROW_DAMPING, FisherEstimate
-from gpsl.replica.trainer.stale_update.parameter_blocks import Gradients, find_blocks
+from gpsl.replica.trainer.optimizers.parameter_groups import Gradients
+from gpsl.replica.trainer.stale_update.parameter_blocks import find_blocks
 
 STEP_ROW_DAMPING = 0.03
 STEP_COLUMN_DAMPING = 1e-3

@@ -15,7 +15,8 @@ from torch import nn
 from torch.optim import SGD, AdamW, Optimizer
 
 from experiments.client_update.natural import StepSettings
-from gpsl.replica.trainer.stale_update.parameter_blocks import Gradients, find_blocks
+from gpsl.replica.trainer.optimizers.parameter_groups import Gradients
+from gpsl.replica.trainer.stale_update.parameter_blocks import find_blocks
 
 GAIN = 4.0
 BIAS_GAIN = 3.0

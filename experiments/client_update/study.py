@@ -54,7 +54,7 @@ def main():
     overrides = ["training.trial=false", *options.overrides]
     batch_size = load_workload(Path(options.workload_path), overrides, None).training.batch_size
     build_update = functools.partial(RivalAdapter, RIVALS[options.rival], batch_size)
-    with patch("gpsl.replica.trainer.step.client_update.IntegratedUpdate", build_update):
+    with patch("gpsl.replica.trainer.stale_update.updater.IntegratedUpdate", build_update):
         print(json.dumps({"rival": options.rival} | measure_accuracy(options.workload_path, overrides)))
 
 

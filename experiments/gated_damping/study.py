@@ -44,7 +44,7 @@ def main():
     if options["update"] not in ("exact", "integrated"):
         gate_name, round_count = options["update"].split(":")
         build_update = functools.partial(GatedUpdate, GATES[gate_name], int(round_count))
-    with patch("gpsl.replica.trainer.step.client_update.IntegratedUpdate", build_update):
+    with patch("gpsl.replica.trainer.stale_update.updater.IntegratedUpdate", build_update):
         print(json.dumps(options | {"metrics": measure_metrics(**options)}))
 
 

@@ -17,7 +17,7 @@ from xray_task import ChestXrayTask, normalize_image
 
 from gpsl.heap import retain_freed_memory
 from gpsl.planning.rehearsal import rehearse_run
-from gpsl.schedule import limits
+from gpsl.schedule.automatic import limits
 from gpsl.settings import convert_toml
 from gpsl.simulation.workload import Workload
 

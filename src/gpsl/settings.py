@@ -179,7 +179,7 @@ class RunSettings(Table, frozen=True):
     name: str | None = None
     """Set by `gpsl run start --name`. Only the run that replaces an abandoned one has the same name."""
 
-    def disable_trial(self) -> "RunSettings":
+    def derive_successor(self) -> "RunSettings":
         """Return the settings of the run that replaces this one if it is abandoned, with another order."""
         seed = derive_order_seed(b"successor %d" % self.training.get_order_seed())
         training = msgspec.structs.replace(self.training, trial=False, sample_order_seed=seed)
@@ -204,9 +204,9 @@ class WindowSchedule(Table, frozen=True):
     """If False, the windows have no backward phase and leave the client-side weights unchanged."""
     reason: str = ""
     abandons_run: bool = False
-    """The trial has failed, for `reason`. A new run without a trial starts instead of the commit."""
+    """If True, the run ends for `reason`, and its successor starts instead of the commit."""
     awaits_verdict: bool = False
-    """A trial has not passed yet, so the run is abandoned if departures exhaust its samples."""
+    """If True, the run may still be abandoned, and is if departures exhaust its samples."""
 
     def __str__(self) -> str:
         kind = "" if self.trains_client else ", without a backward phase"
@@ -231,7 +231,7 @@ class PipelineSettings(Table, frozen=True):
     prefetch_depth: int = 1
     """The depth after that."""
     trial: bool = False
-    """Whether the trainer may abandon the run. Only then are an operator's initial weights kept."""
+    """Whether the automatic schedule begins with a trial."""
     round_factor: float = 16.0
     """The automatic schedule has this many times the rounds that it gives a small client half."""
     trial_round_factor: float = 1.0
@@ -243,6 +243,11 @@ class PipelineSettings(Table, frozen=True):
     automatic_trainer_threads: int = 1
     client_learning_rate: float = 0.0
     """See `TensorSizes`. It limits the staleness outside a trial, as does any higher rate of a scheduler."""
+
+    @property
+    def may_abandon_run(self) -> bool:
+        """Whether the schedule may replace the run by a successor, which needs the initial weights."""
+        return self.trial
 
     @property
     def is_integrated(self) -> bool:

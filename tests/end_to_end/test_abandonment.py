@@ -21,7 +21,7 @@ from tests.end_to_end.command import Simulation, wait_until
 
 TASK = {"failing_window": 5, "optimizer": "adamw", "scheduler": "cosine", "is_random": True}
 ABANDONED_STEPS = 10
-SUCCESSOR = {"trial": False, "sample_order_seed": RunSettings().disable_trial().training.sample_order_seed}
+SUCCESSOR = {"trial": False, "sample_order_seed": RunSettings().derive_successor().training.sample_order_seed}
 
 
 @pytest.fixture(autouse=True)

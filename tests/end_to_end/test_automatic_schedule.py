@@ -112,7 +112,7 @@ def test_faults_at_every_change_of_the_schedule_leave_the_weights_identical(
 def test_faults_through_a_failed_trial_and_the_ramp_give_the_weights_of_a_run_without_it(cluster, tmp_path):
     successor = {
         "trial": False,
-        "sample_order_seed": RunSettings().disable_trial().training.sample_order_seed,
+        "sample_order_seed": RunSettings().derive_successor().training.sample_order_seed,
     }
     last_step = cluster.start_run(SLOW_TASK, pause_step=7500, **successor, **AUTOMATIC).run.committed_steps
     expected, expected_schedules = stop_paused_run(cluster)

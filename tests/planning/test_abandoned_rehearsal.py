@@ -27,6 +27,6 @@ def test_rehearsal_whose_trial_fails_equals_one_without_a_trial(monkeypatch):
     monkeypatch.setattr(TrainingEngine, "update_client_half", fail_trial)
     monkeypatch.setattr(rehearsal, "choose_pipeline_settings", force_trial)
     expected = rehearse_run(
-        trial=False, sample_order_seed=RunSettings().disable_trial().training.sample_order_seed
+        trial=False, sample_order_seed=RunSettings().derive_successor().training.sample_order_seed
     )
     assert rehearse_run(trial=True) == replace(expected, abandoned_windows=expected.windows[:3])

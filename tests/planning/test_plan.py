@@ -106,7 +106,7 @@ def test_headline_includes_a_failed_trial(monkeypatch):
     request = build_request(f"{__name__}:LowRateTask")
     plan = build_plan(request)
     assert plan.best_case.train_s < plan.train_s / 2
-    workload = replace(request.workload, training=request.workload.disable_trial().training)
+    workload = replace(request.workload, training=request.workload.derive_successor().training)
     successor = build_plan(replace(request, workload=workload))
     assert successor.best_case is None
     assert 10 * 0.3 < plan.lower_bounds_s[WAITING] - successor.lower_bounds_s[WAITING] < 20 * 0.3

@@ -3,9 +3,9 @@ import itertools
 import pytest
 from msgspec.structs import replace
 
-from gpsl.schedule.controller import ScheduleController
+from gpsl.schedule.automatic.trial import Convergence
 from gpsl.schedule.forecast import forecast_windows
-from gpsl.schedule.trial import Convergence
+from gpsl.schedule.limits import create_controller
 from gpsl.schedule.windows import RunLength
 from gpsl.settings import PipelineSettings, WindowSchedule
 
@@ -26,7 +26,7 @@ def count_rounds(pipeline, is_best_case=False):
 
 def run_trial(measurement):
     """Return the controller, the step of the verdict, and the failure if there is one."""
-    controller = ScheduleController(TRIAL, TOTAL_STEPS)
+    controller = create_controller(TRIAL, TOTAL_STEPS)
     for step in range(0, TOTAL_STEPS, 100):
         if (trial := controller.open_trial).is_segment_complete(step):
             failure = trial.finish_segment(measurement._replace(mean_loss=2) if step < 1000 else measurement)
@@ -35,7 +35,7 @@ def run_trial(measurement):
 
 
 def test_staleness_grows_by_degrees_and_stays_a_small_share_of_the_completed_steps():
-    controller, steps = ScheduleController(AUTOMATIC, TOTAL_STEPS), range(0, TOTAL_STEPS, 50)
+    controller, steps = create_controller(AUTOMATIC, TOTAL_STEPS), range(0, TOTAL_STEPS, 50)
     stalenesses = [get_staleness(controller.get_schedule(step)) for step in steps]
     assert all(low <= high <= 1.4 * low for low, high in itertools.pairwise(stalenesses))
     assert all(staleness <= 45 + step / 18 for step, staleness in zip(steps, stalenesses, strict=True))
@@ -55,7 +55,7 @@ def test_only_the_best_case_counts_on_the_trial():
 
 @pytest.mark.parametrize("pipeline", [AUTOMATIC, TRIAL])
 def test_limit_of_the_settings_applies_with_its_own_reason(pipeline):
-    controller = ScheduleController(replace(pipeline, window_steps=50, limit_reason="memory"), TOTAL_STEPS)
+    controller = create_controller(replace(pipeline, window_steps=50, limit_reason="memory"), TOTAL_STEPS)
     assert controller.get_schedule(0).reason != "memory"
     assert controller.get_schedule(50_000) == WindowSchedule(
         50, pipeline.pipeline_depth, True, "memory", awaits_verdict=pipeline.trial
@@ -63,7 +63,7 @@ def test_limit_of_the_settings_applies_with_its_own_reason(pipeline):
 
 
 def test_staleness_shrinks_when_a_parameter_group_begins_to_train():
-    controller = ScheduleController(AUTOMATIC, TOTAL_STEPS)
+    controller = create_controller(AUTOMATIC, TOTAL_STEPS)
     initial_staleness = get_staleness(controller.get_schedule(0))
     stalenesses = []
     for step, rates in ((50_000, [1, 0]), (51_000, [1, 1]), (90_000, [0, 1]), (91_000, [1, 1])):
@@ -89,17 +89,17 @@ def test_trial_fails_unless_the_client_layers_converge(changes, cause, max_step)
 
 
 def test_trial_that_cannot_measure_fails():
-    assert "rate is still 0" in ScheduleController(TRIAL, TOTAL_STEPS).finish_window(400, [1, 0])
-    assert "no gradients" in ScheduleController(TRIAL, TOTAL_STEPS).finish_window(70_000, [1])
+    assert "rate is still 0" in create_controller(TRIAL, TOTAL_STEPS).finish_window(400, [1, 0])
+    assert "no gradients" in create_controller(TRIAL, TOTAL_STEPS).finish_window(70_000, [1])
 
 
 @pytest.mark.parametrize("total_steps", [TOTAL_STEPS // 2, 2 * TOTAL_STEPS])
 def test_stored_continuation_ends_an_open_trial_without_abandoning_the_run(total_steps):
-    controller = ScheduleController(TRIAL, total_steps)
-    controller.state = ScheduleController(TRIAL, TOTAL_STEPS).state
+    controller = create_controller(TRIAL, total_steps)
+    controller.state = create_controller(TRIAL, TOTAL_STEPS).state
     controller.handle_continuation(300, TOTAL_STEPS)
     assert controller.finish_window(400, [1]) is None
-    assert controller.get_schedule(400) == ScheduleController(AUTOMATIC, total_steps).get_schedule(400)
+    assert controller.get_schedule(400) == create_controller(AUTOMATIC, total_steps).get_schedule(400)
 
 
 @pytest.mark.parametrize("is_continued", [False, True])
@@ -108,7 +108,7 @@ def test_steps_beyond_a_passed_trial_get_the_ordinary_schedule(is_continued):
     assert failure is None and controller.finish_window(TOTAL_STEPS, [1]) is None
     assert not controller.get_schedule(TOTAL_STEPS).trains_client
     if is_continued:
-        state, controller = controller.state, ScheduleController(TRIAL, 2 * TOTAL_STEPS)
+        state, controller = controller.state, create_controller(TRIAL, 2 * TOTAL_STEPS)
         controller.state = state
         controller.handle_continuation(TOTAL_STEPS, TOTAL_STEPS)
     else:
@@ -119,7 +119,7 @@ def test_steps_beyond_a_passed_trial_get_the_ordinary_schedule(is_continued):
 
 
 def test_longer_run_ends_a_passed_trial_before_its_planned_steps():
-    controller, step = ScheduleController(TRIAL, TOTAL_STEPS + 3), TOTAL_STEPS * 3 // 4
+    controller, step = create_controller(TRIAL, TOTAL_STEPS + 3), TOTAL_STEPS * 3 // 4
     controller.state = run_trial(CONVERGED)[0].state
     assert not controller.get_schedule(step).trains_client
     controller.handle_continuation(step, TOTAL_STEPS)
@@ -128,7 +128,7 @@ def test_longer_run_ends_a_passed_trial_before_its_planned_steps():
 
 def test_prefetch_waits_for_the_final_weights():
     pipeline = PipelineSettings(10, 4, client_training_steps=1000, prefetch_depth=50)
-    controller = ScheduleController(pipeline, TOTAL_STEPS)
+    controller = create_controller(pipeline, TOTAL_STEPS)
     assert controller.get_schedule(960) == WindowSchedule(10, 4)
     schedules = map(controller.get_schedule, (970, 990, 1000))
     assert [(s.pipeline_depth, s.trains_client) for s in schedules] == [(4, False), (4, False), (50, False)]
@@ -137,4 +137,4 @@ def test_prefetch_waits_for_the_final_weights():
 
 def test_client_layers_train_even_if_the_first_windows_span_their_last_step():
     pipeline = PipelineSettings(10, 4, client_training_steps=25)
-    assert ScheduleController(pipeline, 50).get_schedule(0).trains_client
+    assert create_controller(pipeline, 50).get_schedule(0).trains_client

@@ -3,8 +3,7 @@ import pytest
 from msgspec.structs import replace
 
 from gpsl.errors import ConfigurationError
-from gpsl.schedule.controller import ScheduleController
-from gpsl.schedule.limits import choose_pipeline_settings
+from gpsl.schedule.limits import choose_pipeline_settings, create_controller
 from gpsl.schedule.memory import TensorSizes, estimate_in_flight_bytes
 from gpsl.settings import PipelineSettings, TrainingSettings
 
@@ -183,7 +182,7 @@ def test_large_client_half_with_a_seventh_of_the_parameters_trains_exactly(serve
 @pytest.mark.parametrize(("rate", "staleness"), [(0, 1464), (1e-4, 160), (1e-3, 16), (2e-3, 1)])
 def test_rate_limits_the_staleness(rate, staleness):
     pipeline = choose_settings(sizes=replace(MLP_SIZES, client_learning_rate=rate), trial=False)
-    schedule = ScheduleController(pipeline, 117_188).get_schedule(100_000)
+    schedule = create_controller(pipeline, 117_188).get_schedule(100_000)
     assert schedule.window_steps * schedule.pipeline_depth == staleness
     assert pipeline.is_integrated == (staleness > 1)
 

@@ -36,4 +36,4 @@ def test_divergence_waits_for_the_verdict_of_an_earlier_window(has_trial, has_pa
     run.buffer.gradient_sums[0] = np.frombuffer(words, np.uint8)
     with pytest.raises(TrainerFailedError, match="not finite at step 7"):
         send_request(messages.ApplyGradient(run.attempt, 0, [0], gradient_format))
-    assert run.replies[-1].fails_trial == (has_trial and not has_passed)
+    assert run.replies[-1].abandons_run == (has_trial and not has_passed)

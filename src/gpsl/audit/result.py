@@ -125,7 +125,7 @@ class AuditResult(msgspec.Struct, frozen=True):
     deferred_steps: dict[str, int] = {}
     """For each client that was deferred, the committed steps that were drawn without it."""
     abandonment: AbandonedRun | None = None
-    """Set if this run's trial failed. It then also counts as finished."""
+    """Why the schedule abandoned this run, if it did. The run then also counts as finished."""
     predecessor: AbandonedRun | None = None
     """The abandoned run that this one replaces."""
     absences: list[AbsenceStatistics] = []

@@ -154,7 +154,7 @@ class RunState(msgspec.Struct):
 
     @property
     def needs_verdict_in_epoch(self) -> bool:
-        """Whether this is the last epoch, and the run's trial has not passed yet."""
+        """Whether this is the last epoch, and the schedule may still abandon the run."""
         is_last_epoch = self.epoch is not None and self.epoch.index == self.settings.training.epochs - 1
         return is_last_epoch and self.schedule is not None and self.schedule.awaits_verdict
 
@@ -242,7 +242,7 @@ class RunState(msgspec.Struct):
         return tuple(rank for _, rank in inventory.head_candidates) if inventory else ()
 
     def list_initial_blobs(self) -> tuple[bytes, ...]:
-        """A run with a trial keeps them for its successor. Any other releases them when it is initialized."""
+        """Return the blobs that a run releases at initialization, unless a successor may need them."""
         return (self.initial_weights_digest,) if self.initial_weights_digest else ()
 
     def is_present(self, client: int) -> bool:

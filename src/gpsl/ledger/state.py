@@ -137,9 +137,13 @@ class ClusterState(msgspec.Struct):
             self.past_runs.append(summarize_run(previous))
             if previous.publication and not previous.initialization:
                 return Effects((previous.publication.weights_digest,))
-            had_trial = previous.initialization and previous.initialization.pipeline.trial
-            return Effects(previous.list_initial_blobs() if had_trial else ())
-        assert previous.initialization and previous.initialization.pipeline.trial and not previous.is_finished
+            has_initial_blobs = previous.initialization and previous.initialization.pipeline.may_abandon_run
+            return Effects(previous.list_initial_blobs() if has_initial_blobs else ())
+        assert (
+            previous.initialization
+            and previous.initialization.pipeline.may_abandon_run
+            and not previous.is_finished
+        )
         self.past_runs.append(msgspec.structs.replace(summarize_run(previous), abandonment=predecessor.run))
         run.predecessor, run.holdings = predecessor.run, dict(predecessor.holdings)
         run.learning_rate_factor = predecessor.learning_rate_factor

@@ -12,9 +12,9 @@ from gpsl.planning.costs import Measurement
 from gpsl.planning.prefetch_timing import estimate_run
 from gpsl.planning.search import Candidate, Settings
 from gpsl.planning.timing import Costs
+from gpsl.schedule.automatic.staleness import RAMP_ROUND_COUNT, compute_max_staleness
 from gpsl.schedule.forecast import forecast_windows
 from gpsl.schedule.limits import choose_pipeline_settings
-from gpsl.schedule.staleness import RAMP_ROUND_COUNT, compute_max_staleness
 from gpsl.schedule.windows import WindowPlan
 from gpsl.settings import TrainingSettings
 from gpsl.simulation.population import build_population

@@ -32,10 +32,10 @@ from gpsl.planning.recipes import Recipe, choose_store_bytes, replace_schedule, 
 from gpsl.planning.timing import Costs, SharedMachine
 from gpsl.replica.trainer.optimizers.checks import compute_adam_rate
 from gpsl.replica.trainer.state.halves import SplitModel
+from gpsl.schedule.automatic.trial import Trial
 from gpsl.schedule.forecast import forecast_windows
 from gpsl.schedule.limits import choose_pipeline_settings
 from gpsl.schedule.memory import TensorSizes, estimate_in_flight_bytes
-from gpsl.schedule.trial import Trial
 from gpsl.schedule.windows import WindowPlan
 from gpsl.settings import PipelineSettings
 from gpsl.simulation.cluster import LaunchOptions
@@ -263,7 +263,7 @@ def _forecast_schedules(
     # It can fail for as long as it trains the client layers. If it cannot pass, it fails after one round.
     can_pass = max(frozen_steps) < Trial(length.total_steps).compute_staleness(0)
     trial_windows = [w for w in windows if w.trains_client and (can_pass or w.weights_version == 0)]
-    successor = workload.disable_trial().training
+    successor = workload.derive_successor().training
     pipeline = choose_pipeline_settings(successor, length.total_steps, sample_counts, sizes)
     successor_windows = list(forecast(pipeline))
     description = f"a failed trial, then {_describe_schedule(pipeline, successor_windows)}"

@@ -36,9 +36,9 @@ from gpsl.replica.messages.trainer_messages import RunPlan
 from gpsl.replica.trainer.engine import TrainingEngine, Window
 from gpsl.replica.trainer.evaluation.evaluator import Evaluator
 from gpsl.replica.trainer.model_description import describe_model
-from gpsl.replica.trainer.step.client_update import TrainedWindow
 from gpsl.replica.trainer.step.row_transfers import RowSource
 from gpsl.replica.trainer.step.server_step import WindowBatches
+from gpsl.replica.trainer.step.trained_window import TrainedWindow
 from gpsl.schedule.limits import choose_pipeline_settings
 from gpsl.schedule.windows import MAX_TOTAL_STEPS, WindowPlan, plan_windows
 from gpsl.settings import RunSettings, WindowSchedule
@@ -75,7 +75,7 @@ def rehearse_run(
             report_progress(min(1.0, completed_steps / run.engine.plan.total_steps))
     if run.is_abandoned:
         run.engine.model.task_state.variables.reset_attributes()
-        successor = msgspec.structs.replace(workload, training=workload.disable_trial().training)
+        successor = msgspec.structs.replace(workload, training=workload.derive_successor().training)
         rehearsal = rehearse_run(successor, data_directories, device, report_progress)
         return msgspec.structs.replace(rehearsal, abandoned_windows=windows)
     with convert_task_errors("validation"):
@@ -139,7 +139,7 @@ class LocalRun:
                 schedule = engine.update_client_half(trained, gradients)
                 self.is_abandoned = bool(schedule and schedule.abandons_run)
             except DivergenceError:
-                if not engine.client_updater.is_in_trial:
+                if not engine.client_updater.is_provisional:
                     raise
                 self.is_abandoned = True
             if self.is_abandoned:

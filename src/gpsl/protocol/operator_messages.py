@@ -69,7 +69,7 @@ class RunStatus(msgspec.Struct):
     empty_clients: list[str] = []
     """The clients that have never reported a training sample, so no loss covers them."""
     predecessor: AbandonedRun | None = None
-    """The run that this one replaces, because its trial failed."""
+    """The abandoned run that this one replaces."""
     build: Build | None = None
     """Only replicas with its arithmetic train the run."""
     deferrals: dict[str, int] = {}
@@ -262,7 +262,7 @@ class RunRequest(Message, kw_only=True):
     """A change of one run. A repeated request must not reach a later run."""
 
     run_id: str | None = None
-    """Also names the run that replaces it after a failed trial. None names the current run."""
+    """The run, or its successor if it was abandoned. None names the current run."""
     request_id: bytes = b""
 
 

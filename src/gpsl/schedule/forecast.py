@@ -4,7 +4,8 @@ from collections.abc import Iterator, Sequence
 
 import msgspec
 
-from gpsl.schedule.controller import ScheduleController
+from gpsl.schedule.automatic.trial_controller import TrialController
+from gpsl.schedule.limits import create_controller
 from gpsl.schedule.windows import RunLength, WindowPlan, plan_windows
 from gpsl.settings import PipelineSettings, WindowSchedule
 
@@ -22,8 +23,8 @@ def forecast_windows(
     `trains_client` is False for a client half without trainable parameters. `frozen_steps` has the steps for
     which each client-side parameter group begins at a learning rate of 0.
     """
-    controller = ScheduleController(pipeline, length.total_steps)
-    if not is_best_case:
+    controller = create_controller(pipeline, length.total_steps)
+    if isinstance(controller, TrialController) and not is_best_case:
         controller.state.trial = None
 
     def get_schedule(completed_steps: int) -> WindowSchedule:

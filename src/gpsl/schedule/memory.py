@@ -1,6 +1,8 @@
 """What the windows in flight hold on the leader, and the limits on it."""
 
+import bisect
 import math
+from collections.abc import Callable
 
 import msgspec
 import numpy as np
@@ -108,3 +110,8 @@ def estimate_participant_count(slot_count: int, sample_counts: np.ndarray) -> in
     # Without replacement, every draw misses a client with probability at least 1 - count / last_pool_size.
     miss_probabilities = np.maximum(0.0, 1 - counts / (pool_size - slot_count + 1)) ** slot_count
     return min(slot_count, math.ceil((1 - miss_probabilities).sum()))
+
+
+def find_largest(limit: int, predicate: Callable[[int], bool]) -> int:
+    """Return the largest value up to `limit` that satisfies the monotone `predicate`, and at least 1."""
+    return 1 + bisect.bisect_left(range(2, limit + 1), True, key=lambda value: not predicate(value))

@@ -255,7 +255,7 @@ def test_initial_state_that_is_not_finite_pauses_a_run_with_a_trial():
     replica.start_run(is_initialized=False)
     initialization = PendingInitialization(7, LAYOUT, PipelineSettings(trial=True), 13)
     replica.coordinator.leadership.run_leader.opener.initialization = initialization
-    replica.send_trainer_reply(trainer.TrainerFailed(7, "not finite", fails_trial=True))
+    replica.send_trainer_reply(trainer.TrainerFailed(7, "not finite", abandons_run=True))
     assert (replica.state.run.run_id, replica.state.run.error) == (b"first", "not finite")
 
 
@@ -265,7 +265,7 @@ def test_queued_pause_reaches_the_successor_of_a_diverged_trial(monkeypatch):
     monkeypatch.setattr(RowChanges, "process_queue", lambda _: None)
     assert replica.send_request(api.PauseRun(run_id=b"first".hex())) is None
     attempt = replica.coordinator.leadership.run_leader.pipeline.training_pass
-    replica.send_trainer_reply(trainer.TrainerFailed(attempt, "not finite", fails_trial=True))
+    replica.send_trainer_reply(trainer.TrainerFailed(attempt, "not finite", abandons_run=True))
     assert replica.replies == [api.Done()]
     assert replica.state.run.predecessor.reason == "not finite" and replica.state.run.is_paused
 

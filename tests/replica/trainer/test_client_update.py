@@ -10,7 +10,8 @@ from gpsl.errors import TaskError
 from gpsl.model.state.codec import Snapshot, decode_state
 from gpsl.replica.trainer.stale_update.loss_curvature import LossCurvature
 from gpsl.replica.trainer.state.halves import SplitModel
-from gpsl.replica.trainer.step.client_update import ClientUpdater, TrainedWindow, WindowPosition
+from gpsl.replica.trainer.step.client_update import ClientUpdater
+from gpsl.replica.trainer.step.trained_window import TrainedWindow, WindowPosition
 from gpsl.settings import PipelineSettings, RateChange, TrainingSettings
 from tests.replica.trainer.test_trainer import CPU, WINDOW_LENGTHS, SplitRun, fail_over
 from tests.training.reference import assert_weights_close
@@ -134,7 +135,7 @@ def test_hook_that_build_scheduler_registers_runs_in_exact_training(pipeline):
     model.task.build_scheduler = build_scheduler
     model.reset_optimizers(pipeline, 100_000)
     updater = ClientUpdater(model.client, pipeline, 100_000, TrainingSettings(8))
-    assert str(updater.get_schedule(0)).startswith("1 x 1 (exact training") and not updater.is_in_trial
+    assert str(updater.get_schedule(0)).startswith("1 x 1 (exact training") and not updater.is_provisional
     updater.apply_window(build_window(0, 1, 0), draw_gradients(model.client, 0))
     assert calls == [model.client.optimizer]
 

@@ -164,7 +164,7 @@ class HashTrainer:
                     schedule = WindowSchedule(1, 1, reason="injected failure of the trial", abandons_run=True)
                 case "diverged":
                     self._send(
-                        messages.TrainerFailed(self._training_pass, "injected divergence", fails_trial=True)
+                        messages.TrainerFailed(self._training_pass, "injected divergence", abandons_run=True)
                     )
                     self._training_pass = None
                     return

@@ -62,8 +62,8 @@ class ScheduleReplay:
                 self.skipped_backward_windows -= {w for w in command.windows if w >= commit_count}
 
     def _commit_window(self, window: commands.CommitWindow) -> None:
-        has_passed_trial = self.pipeline.trial and not self.changes[-1].schedule.awaits_verdict
-        has_last_step = has_passed_trial or self.pipeline.client_training_steps is not None
+        has_verdict = self.pipeline.may_abandon_run and not self.changes[-1].schedule.awaits_verdict
+        has_last_step = has_verdict or self.pipeline.client_training_steps is not None
         if self._is_replanned or (has_last_step and self._is_extended and not self.trains_client[-1]):
             self._discard_windows(window.window + 1)
         self._is_extended = self._is_extended_after_commit

@@ -13,7 +13,7 @@ from gpsl.settings import PipelineSettings, RunSettings, SettingValue, TaskPacka
 
 
 class AbandonedRun(msgspec.Struct, frozen=True):
-    """A run whose trial has failed."""
+    """A run that its schedule has abandoned and replaced by a successor."""
 
     run_id: str
     committed_steps: int

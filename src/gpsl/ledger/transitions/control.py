@@ -49,8 +49,8 @@ def extend_horizon(run: RunState, total_steps: int | None) -> None:
         _begin_rate_change(run)
         run.total_steps = total_steps
         pipeline = run.initialization.pipeline
-        has_passed_trial = pipeline.trial and not run.schedule.awaits_verdict
-        has_last_step = has_passed_trial or pipeline.client_training_steps is not None
+        has_verdict = pipeline.may_abandon_run and not run.schedule.awaits_verdict
+        has_last_step = has_verdict or pipeline.client_training_steps is not None
         if has_last_step and not run.planned_windows[-1].trains_client:
             del run.planned_windows[1:]  # The client layers train in a share of the added steps.
 

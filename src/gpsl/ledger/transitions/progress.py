@@ -23,7 +23,7 @@ def initialize_run(run: RunState, command: commands.InitializeRun, payload: byte
     _plan_windows(run, command.get_schedule())
     if run.learning_rate_factor != 1:  # That of the predecessor.
         run.rate_change = RateChange(0, run.total_steps, 1.0)
-    released = () if command.pipeline.trial else run.list_initial_blobs()
+    released = () if command.pipeline.may_abandon_run else run.list_initial_blobs()
     released += (run.publication.weights_digest,) if run.publication else ()
     return Effects(released, _extend_chain(run, 0, payload))
 

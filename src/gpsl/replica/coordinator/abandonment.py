@@ -1,4 +1,4 @@
-"""Replaces a run whose trial has failed.
+"""Replaces a run that its schedule has abandoned.
 
 One entry ends the run and starts its successor, so no failover can separate the two. It takes the place of
 the commit with which the trainer returned its decision. If it is lost, the next leader repeats that window.
@@ -13,7 +13,7 @@ from gpsl.ledger.run_state import RunState
 
 
 def plan_successor(run: RunState, reason: str) -> commands.StartRun:
-    """Return the start of the run that has no trial, but `run`'s settings and operator decisions."""
+    """Return the start of a run that cannot be abandoned, with `run`'s settings and operator decisions."""
     departures = [replace(departure, step=0, dropped_samples=0) for departure in run.departures.values()]
     membership = (
         commands.DepartClients(departures),
@@ -23,7 +23,7 @@ def plan_successor(run: RunState, reason: str) -> commands.StartRun:
     abandoned_run = commands.AbandonedRun(run.run_id.hex(), run.step_count, reason)
     return commands.StartRun(
         hashlib.sha256(run.run_id).digest()[:16],
-        run.settings.disable_trial(),
+        run.settings.derive_successor(),
         run.initial_weights_digest,
         run.pause_step,
         commands.Predecessor(abandoned_run, run.holdings, membership, run.learning_rate_factor),

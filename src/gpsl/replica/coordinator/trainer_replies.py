@@ -43,7 +43,7 @@ def handle_trainer_reply(leader: RunLeader, reply: trainer.TrainerReply) -> None
             if reply.request_id in (training_pass, leader.evaluation and leader.evaluation.evaluation_id):
                 raise BlobError(reply.detail)  # The replica's restart repairs the blob.
         case trainer.TrainerFailed() if training_pass is not None and reply.training_pass == training_pass:
-            if reply.fails_trial and pipeline:  # No schedule affects the initial state.
+            if reply.abandons_run and pipeline:  # No schedule affects the initial state.
                 leader.proposer.propose(plan_successor(leader.run, reply.detail))
             else:
                 leader.fail_run(reply.detail)

@@ -236,8 +236,8 @@ class TrainerFailed(Message):
     detail: str
     is_device_error: bool = False
     """If True, the process cannot use its device again."""
-    fails_trial: bool = False
-    """If True, training diverged under a trial's schedule, so a run without the trial may succeed."""
+    abandons_run: bool = False
+    """If True, training diverged under a provisional schedule, so the run's successor may succeed."""
     run_id: bytes | None = None
     """That of the last `Prepare`."""
 

@@ -25,7 +25,7 @@ from gpsl.replica.trainer.cpu.wait_policy import WaitPolicy, apply_wait_policy
 from gpsl.replica.trainer.engine import CLIENT_TREE_COUNT, TrainingEngine, Window
 from gpsl.replica.trainer.evaluation.evaluator import Evaluator
 from gpsl.replica.trainer.model_description import describe_model
-from gpsl.replica.trainer.step.client_update import TrainedWindow
+from gpsl.replica.trainer.step.trained_window import TrainedWindow
 from gpsl.replica.trainer.task_check import TaskCheck
 from gpsl.settings import RunSettings
 from gpsl.storage.blobs import BlobError
@@ -64,7 +64,7 @@ class Trainer:
         self._jobs: deque[Iterator[None]] = deque()
         self._pending: dict[int, _PendingWindow] = {}
         self._step_error: BaseException | None = None
-        """Waits for the updates of the earlier windows, which may be sealed or bring a trial's verdict."""
+        """A step's error, held until the earlier windows are updated: they may be sealed or end the run."""
         self._settings: RunSettings
         self._engine: TrainingEngine
         self._evaluator: Evaluator
@@ -144,10 +144,10 @@ class Trainer:
 
     def _fail_training_pass(self, error: BaseException) -> None:
         is_device_error = not self._is_device_usable()
-        fails_trial = isinstance(error, DivergenceError) and self._engine.client_updater.is_in_trial
+        abandons_run = isinstance(error, DivergenceError) and self._engine.client_updater.is_provisional
         self._send(
             messages.TrainerFailed(
-                self._training_pass, describe_exception(error), is_device_error, fails_trial, self._run_id
+                self._training_pass, describe_exception(error), is_device_error, abandons_run, self._run_id
             )
         )
         self._begin_training_pass(None)

@@ -25,8 +25,9 @@ from gpsl.replica.trainer.state.built_values import (
 )
 from gpsl.replica.trainer.state.halves import SplitModel
 from gpsl.replica.trainer.step.client_guard import ClientGradientGuard, ClientHalfGuard
-from gpsl.replica.trainer.step.client_update import ClientUpdater, TrainedWindow, WindowPosition
+from gpsl.replica.trainer.step.client_update import ClientUpdater
 from gpsl.replica.trainer.step.server_step import ServerTrainer, WindowBatches
+from gpsl.replica.trainer.step.trained_window import TrainedWindow, WindowPosition
 from gpsl.settings import PipelineSettings, RunSettings, WindowSchedule
 
 CLIENT_TREE_COUNT = 3

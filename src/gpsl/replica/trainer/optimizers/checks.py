@@ -14,8 +14,9 @@ from gpsl.errors import TaskError
 from gpsl.model.state.namespaces import is_plain_data
 from gpsl.replica.trainer.cpu.fused_step import is_unmodified
 from gpsl.replica.trainer.optimizers.parameter_groups import list_optimized_tensors
-from gpsl.schedule.staleness import SGD_RATE_PER_ADAM_RATE
 
+SGD_RATE_PER_ADAM_RATE = 100
+"""SGD at 0.01 with a momentum of 0.9 counts as Adam at 0.001."""
 _MOMENT_KEYS = ("exp_avg", "exp_avg_sq", "momentum_buffer")
 
 

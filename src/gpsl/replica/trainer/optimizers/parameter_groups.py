@@ -4,7 +4,7 @@ Its `state_dict` identifies them by index. That index differs between processes 
 set, and a Task may add parameters and groups during the run.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from typing import Any
 
 import torch
@@ -12,6 +12,7 @@ from torch.optim import Optimizer
 
 from gpsl.errors import TaskError
 
+Gradients = Mapping[torch.nn.Parameter, torch.Tensor]
 GroupNames = list[list[str | None]]
 """The parameter names of each group. None is a tensor that is not a parameter of the model."""
 

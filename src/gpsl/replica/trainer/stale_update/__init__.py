@@ -1,1 +1,1 @@
-"""The client-side update of windows with stale weights."""
+"""The integrated update of windows with stale weights. The trainer applies it through `updater.py`."""

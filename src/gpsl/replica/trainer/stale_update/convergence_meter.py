@@ -10,7 +10,7 @@ from collections.abc import Mapping
 import torch
 
 from gpsl.replica.trainer.stale_update.integrated_update import BlockReport
-from gpsl.schedule.trial import Convergence
+from gpsl.schedule.automatic.trial import Convergence
 
 DRIFT_DECAY = 0.75
 """An overshoot repeats about every 4 rounds, so it cancels in an average with this decay."""

@@ -21,12 +21,13 @@ import torch
 from torch import nn
 from torch.optim import AdamW, Optimizer
 
+from gpsl.replica.trainer.optimizers.parameter_groups import Gradients
 from gpsl.replica.trainer.stale_update.gradient_covariance import (
     MIN_VARIANCE,
     GradientCovariance,
     compute_mean_square,
 )
-from gpsl.replica.trainer.stale_update.parameter_blocks import Gradients, find_blocks
+from gpsl.replica.trainer.stale_update.parameter_blocks import find_blocks
 
 INERTIA_ROUNDS = 2.0
 REVERSED_INERTIA_FACTOR = 0.5

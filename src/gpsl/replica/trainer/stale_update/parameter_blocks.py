@@ -1,13 +1,13 @@
 """Groups a model's parameters into the matrices on which the integrated update works."""
 
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 import torch
 from torch import nn
 from torch.optim import Optimizer
 
-Gradients = Mapping[nn.Parameter, torch.Tensor]
+from gpsl.replica.trainer.optimizers.parameter_groups import Gradients
 
 
 class Block(NamedTuple):

@@ -40,6 +40,7 @@ from gpsl.replica.trainer.optimizers.checks import (
 )
 from gpsl.replica.trainer.optimizers.own_rate_changes import OwnRateChanges, decode_changes
 from gpsl.replica.trainer.optimizers.parameter_groups import (
+    Gradients,
     GroupIndices,
     add_unfrozen_parameters,
     arrange_groups,
@@ -56,7 +57,6 @@ from gpsl.replica.trainer.optimizers.scheduler_state import (
     list_scheduler_functions,
     list_scheduler_namespaces,
 )
-from gpsl.replica.trainer.stale_update.parameter_blocks import Gradients
 from gpsl.replica.trainer.state.averaging import MovingAverage, is_schedule_free, read_optimizer_average
 from gpsl.replica.trainer.state.parameter_hooks import ParameterHooks
 from gpsl.replica.trainer.step.client_rates import (

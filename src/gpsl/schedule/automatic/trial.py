@@ -11,8 +11,8 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
+from gpsl.schedule.automatic.staleness import compute_size_factor
 from gpsl.schedule.memory import TensorSizes
-from gpsl.schedule.staleness import compute_size_factor
 
 DEPTH = 8
 STALENESS_PLAN = ((0, 0.003), (0.1, 0.04), (0.3, 0.2))

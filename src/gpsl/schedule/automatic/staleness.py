@@ -24,8 +24,6 @@ MAX_ROUND_RATE = 0.016
 """The limit on the staleness times Adam's rate, which is how far a weight can move without feedback."""
 MIN_RATE_LIMIT = 16
 """A rate that allows less staleness trains exactly: deep client halves lose accuracy at any staleness."""
-SGD_RATE_PER_ADAM_RATE = 100
-"""SGD at 0.01 with a momentum of 0.9 counts as Adam at 0.001."""
 
 
 def compute_size_factor(sizes: TensorSizes) -> float:
