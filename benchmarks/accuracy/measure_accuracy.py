@@ -16,21 +16,21 @@ from gpsl.replica.trainer.cpu.sgemm import load_native_sgemm
 def measure_accuracy(workload_path: str, overrides: list[str]) -> dict:
     import torch
 
-    from gpsl.planning.rehearsal import rehearse_run
+    from gpsl.planning.local_run import train_local_run
     from gpsl.simulation.workload_files import load_workload
 
     warnings.filterwarnings("ignore", message=r"Detected call of `lr_scheduler.step\(\)` before")
     torch.set_flush_denormal(True)
-    rehearsal = rehearse_run(load_workload(Path(workload_path), overrides, None))
-    windows = [window for window in rehearsal.windows if window.trains_client]
+    local_run = train_local_run(load_workload(Path(workload_path), overrides, None))
+    windows = [window for window in local_run.windows if window.trains_client]
     return {
         "workload": Path(workload_path).stem,
         "overrides": overrides,
-        "metrics": rehearsal.metrics,
+        "metrics": local_run.metrics,
         "rounds": round(sum(1 / (window.delay_windows + 1) for window in windows)),
         "client_training_steps": sum(window.step_count for window in windows),
-        "abandoned_steps": sum(window.step_count for window in rehearsal.abandoned_windows),
-        "last_schedule": str(rehearsal.last_schedule),
+        "abandoned_steps": sum(window.step_count for window in local_run.abandoned_windows),
+        "last_schedule": str(local_run.last_schedule),
     }
 
 

@@ -52,13 +52,13 @@ class LedgerExtender:
 
     def _select_steps(self, step_count):
         """Use the slots of the next steps, and return each one's samples digest."""
-        training, schedule = self._state.run.settings.training, self._state.run.epoch.schedule
-        while not (selection := schedule.select_samples(step_count * training.batch_size)):
-            index = schedule.sequence.block_count
-            slots = draw_block(schedule.sequence.undrawn_counts, training.get_order_seed(), 0, index)
+        training, sampler = self._state.run.settings.training, self._state.run.epoch.sampler
+        while not (selection := sampler.select_samples(step_count * training.batch_size)):
+            index = sampler.sequence.block_count
+            slots = draw_block(sampler.sequence.undrawn_counts, training.get_order_seed(), 0, index)
             block = commands.DrawBlock(0, index, slots.tobytes())
             self._state.apply_command(block, self._append_entry(block))
-        schedule.commit_selection(selection, 0)
+        sampler.commit_selection(selection, 0)
         clients, positions = (
             rows.reshape(step_count, -1) for rows in (selection.clients, selection.positions)
         )

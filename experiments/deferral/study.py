@@ -24,7 +24,7 @@ from gpsl.replica.coordinator.membership.readmission import (
     plan_missed_drop,
     plan_reselecting_return,
 )
-from gpsl.replica.coordinator.step.row_changes import build_withdrawal
+from gpsl.replica.coordinator.step.row_changes import build_invalidated_range
 from gpsl.sampling import draw_block
 from gpsl.sampling.deferral import is_within_deferral_limits, may_defer_client
 from gpsl.settings import ClusterSettings, PipelineSettings, RunSettings, load_toml
@@ -57,8 +57,8 @@ class EpochModel:
         self._apply_command(
             commands.OpenEpoch(0, [commands.Allocation(0, n, b"") for n in sample_counts], b"")
         )
-        self._schedule = self._run.epoch.schedule
-        while not self._schedule.sequence.is_fully_drawn:
+        self._sampler = self._run.epoch.sampler
+        while not self._sampler.sequence.is_fully_drawn:
             self._append_block()
 
     def run_epoch(self, may_defer: bool, may_depart: bool) -> np.ndarray:
@@ -66,18 +66,18 @@ class EpochModel:
         run, batch_size, windows = self._run, self._run.settings.training.batch_size, []
         answered_clients: set[int] = set()
         while (
-            self._schedule.get_unused_counts().sum() - self._schedule.get_dropped_counts().sum() >= batch_size
+            self._sampler.get_unused_counts().sum() - self._sampler.get_dropped_counts().sum() >= batch_size
         ):
             self._readmit_clients()
             if may_depart:
                 self._depart_clients()
             step_count = min(PIPELINE.window_steps, run.get_remaining_samples() // batch_size)
-            selection = self._schedule.select_samples(step_count * batch_size)
+            selection = self._sampler.select_samples(step_count * batch_size)
             clients = set(np.flatnonzero(np.bincount(selection.clients)).tolist()) - answered_clients
             silent_clients = sorted(filter(self._get_outage_age, clients))
             answered_clients |= clients.difference(silent_clients)
             is_within_limits = all(
-                is_within_deferral_limits(self._schedule, client, selection.end) for client in run.deferrals
+                is_within_deferral_limits(self._sampler, client, selection.end) for client in run.deferrals
             )
             if step_count and is_within_limits and not silent_clients:
                 fields = run.window_count, 1, step_count, digest_samples(selection), b"", b"", 0.0, 0.0
@@ -108,7 +108,7 @@ class EpochModel:
         for client in sorted(self._outage_starts.keys() - run.departures.keys()):
             if self._get_outage_age(client) >= timeout_s and not check_departures(run, [client]):
                 departure = build_departure(run, client, "no_contact", True)
-                self._apply_command(commands.DepartClients([departure], build_withdrawal(run)))
+                self._apply_command(commands.DepartClients([departure], build_invalidated_range(run)))
 
     def _defer_clients(self, silent_clients: list[int]) -> bool:
         run, row_count = self._run, PIPELINE.window_steps * self._run.settings.training.batch_size
@@ -116,11 +116,11 @@ class EpochModel:
             client
             for client in silent_clients
             if self._get_outage_age(client) >= run.settings.cluster.silence_timeout_s
-            and may_defer_client(self._schedule, client, row_count)
+            and may_defer_client(self._sampler, client, row_count)
         ]
         if not clients or check_departures(run, {*silent_clients, *run.deferrals}):
             return False
-        self._apply_command(commands.DeferClients(clients, build_withdrawal(run)))
+        self._apply_command(commands.DeferClients(clients, build_invalidated_range(run)))
         self.deferral_count += len(clients)
         return True
 
@@ -131,7 +131,7 @@ class EpochModel:
         return self.now_s - self._outage_starts.setdefault(client, self.now_s - TICK_S)
 
     def _append_block(self) -> None:
-        sequence = self._schedule.sequence
+        sequence = self._sampler.sequence
         slots = draw_block(sequence.undrawn_counts, self._run.settings.training.seed, 0, sequence.block_count)
         self._apply_command(commands.DrawBlock(0, sequence.block_count, slots.tobytes()))
 

@@ -16,7 +16,7 @@ from experiments.deferred_slots.server import Server
 from gpsl.model.loading import load_task
 from gpsl.planning.timing import Costs, estimate_timing
 from gpsl.processes import run_event_loop
-from gpsl.sampling.schedule import rank_occurrences
+from gpsl.sampling.sampler import rank_occurrences
 from gpsl.schedule.windows import plan_windows
 from gpsl.settings import PipelineSettings, RunSettings, WindowSchedule, load_toml
 from gpsl.simulation.baseline import train_on_batches

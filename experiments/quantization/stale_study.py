@@ -16,7 +16,7 @@ import torch
 from xray_task import ChestXrayTask, normalize_image
 
 from gpsl.heap import retain_freed_memory
-from gpsl.planning.rehearsal import rehearse_run
+from gpsl.planning.local_run import train_local_run
 from gpsl.schedule.automatic import limits
 from gpsl.settings import convert_toml
 from gpsl.simulation.workload import Workload
@@ -76,11 +76,11 @@ def main():
     retain_freed_memory()
     torch.set_flush_denormal(True)
     with mock.patch.object(limits, "WIDE_STEP_BYTES", 0):  # The crops get the depth of full-size images.
-        rehearsal = rehearse_run(workload, [arguments.radiograph_directory])
+        local_run = train_local_run(workload, [arguments.radiograph_directory])
     result = {key: getattr(arguments, key) for key in ("arm", "seed", "steps")}
-    result["rounds"] = round(sum(1 / (window.delay_windows + 1) for window in rehearsal.windows))
-    result["schedule"] = f"{rehearsal.last_schedule.window_steps} x {rehearsal.last_schedule.pipeline_depth}"
-    print(json.dumps(result | {name: round(value, 5) for name, value in rehearsal.metrics.items()}))
+    result["rounds"] = round(sum(1 / (window.delay_windows + 1) for window in local_run.windows))
+    result["schedule"] = f"{local_run.last_schedule.window_steps} x {local_run.last_schedule.pipeline_depth}"
+    print(json.dumps(result | {name: round(value, 5) for name, value in local_run.metrics.items()}))
 
 
 if __name__ == "__main__":

@@ -2,7 +2,7 @@
 
 SAMPLE_LIST_CHANGED = "the dataset differs from the sample list that was committed for this epoch"
 """The client logs it, and the leader shows it as that client's problem."""
-OLD_RUN_REMEDY = (
+OLD_RUN_HINT = (
     "this gpsl cannot continue that run. Run `gpsl export` and `gpsl run stop`, and start a new run with "
     "--initial-weights; or finish it with gpsl 0.4.0, on the backup from before the upgrade"
 )

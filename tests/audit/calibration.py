@@ -45,15 +45,15 @@ def draw_population(generator):
 def change_membership(run, generator):
     """Like a timeout or a read error, the change hits a client that the next window needs."""
     epoch, batch_size = run.state.epoch, run.training.batch_size
-    if run.state.opening is None and run.state.get_remaining_samples() < batch_size:
+    if run.state.pending_epoch is None and run.state.get_remaining_samples() < batch_size:
         return
-    returnable = [client for client in run.state.departures if epoch.schedule.can_readmit(client)]
+    returnable = [client for client in run.state.departures if epoch.sampler.can_readmit(client)]
     if returnable and generator.random() < 0.7:
         run.readmit_client(returnable[0])
         return
     selection = run.load_window()
     row = generator.integers(
-        run.state.get_remaining_samples() if run.state.opening else len(selection.clients)
+        run.state.get_remaining_samples() if run.state.pending_epoch else len(selection.clients)
     )
     if generator.random() < 0.5:
         run.depart_client(int(selection.clients[row]), "no_contact")
@@ -77,7 +77,7 @@ def build_honest_run(seed):
     )
     change_probability = generator.choice([0, 0, 0.03, 0.3])
     while not run.commit_windows(1).state.is_finished and run.state.window_count < MAX_WINDOWS:
-        if run.state.get_remaining_samples() < batch_size and not run.state.opening:
+        if run.state.get_remaining_samples() < batch_size and not run.state.pending_epoch:
             run.open_epoch()
         while generator.random() < change_probability and not run.state.is_finished:
             change_membership(run, generator)

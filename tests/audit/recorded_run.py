@@ -102,13 +102,13 @@ class RecordedRun:
         return self.orders[client, allocation]
 
     def append_block(self):
-        epoch, sequence = self.state.epoch.index, self.state.epoch.schedule.sequence
+        epoch, sequence = self.state.epoch.index, self.state.epoch.sampler.sequence
         slots = self.draw(sequence.undrawn_counts, self.training.seed, epoch, sequence.block_count)
         self.append(commands.DrawBlock(epoch, sequence.block_count, slots.tobytes()))
 
     def select_samples(self, sample_count, cursor=None):
-        schedule, skips = self.state.epoch.schedule, not self.state.planned_windows[0].trains_client
-        while (selection := schedule.select_samples(sample_count, cursor, skips_void_slots=skips)) is None:
+        sampler, skips = self.state.epoch.sampler, not self.state.planned_windows[0].trains_client
+        while (selection := sampler.select_samples(sample_count, cursor, skips_void_slots=skips)) is None:
             self.append_block()
         return selection
 
@@ -137,7 +137,7 @@ class RecordedRun:
         """Record the next window at its clients, and return its selection."""
         state, batch_size = self.state, self.training.batch_size
         plan = state.planned_windows[0]
-        if state.opening:
+        if state.pending_epoch:
             selection = state.select_boundary_samples()
         else:
             step_count = min(plan.window_steps, state.get_remaining_samples() // batch_size)
@@ -148,7 +148,7 @@ class RecordedRun:
         order = np.argsort(selection.clients, kind="stable").astype("<u4")
         clients, starts = np.unique(selection.clients[order], return_index=True)
         for client, offsets in zip(clients.tolist(), np.split(order, starts[1:]), strict=True):
-            head_allocation = state.opening.allocations[client] if state.opening else None
+            head_allocation = state.pending_epoch.allocations[client] if state.pending_epoch else None
             tail_count = len(offsets) - (head_allocation.head_count if head_allocation else 0)
             positions = selection.positions[offsets]
             parts = [
@@ -180,7 +180,7 @@ class RecordedRun:
         """Commit `window_count` windows, or all that remain."""
         state = self.state
         while window_count and not state.is_finished:
-            if state.opening is None and state.get_remaining_samples() < self.training.batch_size:
+            if state.pending_epoch is None and state.get_remaining_samples() < self.training.batch_size:
                 self.open_epoch()
                 continue
             selection, window = self.load_window(), state.window_count
@@ -207,15 +207,17 @@ class RecordedRun:
         self.append(command)
 
     def depart_client(self, client, reason="announced"):
-        dropped = int(self.state.epoch.schedule.get_remaining_counts()[client])
+        dropped = int(self.state.epoch.sampler.get_remaining_counts()[client])
         departure = commands.Departure(client, reason, self.state.step_count, dropped, True)
-        self.change_membership(commands.DepartClients([departure], self.build_withdrawal()))
+        self.change_membership(commands.DepartClients([departure], self.build_invalidated_range()))
 
     def defer_client(self, client):
-        self.change_membership(commands.DeferClients([client], self.build_withdrawal()))
+        self.change_membership(commands.DeferClients([client], self.build_invalidated_range()))
 
-    def build_withdrawal(self):
-        return commands.Withdrawal(self.state.step_count, self.state.list_planned_steps()[-1], self.attempt)
+    def build_invalidated_range(self):
+        return commands.InvalidatedWindowRange(
+            self.state.step_count, self.state.list_planned_steps()[-1], self.attempt
+        )
 
     def admit_client(self, client):
         count = self.sample_counts[client]

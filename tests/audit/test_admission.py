@@ -75,7 +75,7 @@ def test_second_admitted_client_gets_its_share_of_the_later_rows(tmp_path):
     for client in (2, 3):
         run.admit_client(client)
         assert run.readmit_client(client)
-    counts = run.state.epoch.schedule.get_remaining_counts()
+    counts = run.state.epoch.sampler.get_remaining_counts()
     assert counts[3] == pytest.approx(counts[:2].mean(), rel=0.15)
     result = run.commit_windows().audit(tmp_path)
     assert result.passed, format_audit(result)

@@ -90,7 +90,7 @@ def test_departures_returns_and_unreadable_samples_are_accounted(tmp_path):
     run.drop_samples(0, [400, 401])
     run.readmit_client(3)
     run.commit_windows(3)
-    lost_samples = int(run.state.epoch.schedule.get_remaining_counts()[4])
+    lost_samples = int(run.state.epoch.sampler.get_remaining_counts()[4])
     run.depart_client(4)
     result = run.commit_windows().audit(tmp_path)
 
@@ -140,7 +140,7 @@ def test_class_that_becomes_unreadable_in_mid_epoch_passes(tmp_path):
     )
     run.commit_windows(60)
     order = run.get_order(0, run.state.epoch.allocations[0])
-    unused_positions = range(run.state.epoch.schedule.positions[0], len(order))
+    unused_positions = range(run.state.epoch.sampler.positions[0], len(order))
     run.drop_samples(0, [position for position in unused_positions if order[position] % 2])
     result = run.commit_windows().audit(tmp_path)
     assert result.passed, format_audit(result)

@@ -14,11 +14,11 @@ def run_with_defective_clients(sample_counts, batch_size, **options):
     run = RecordedRun(sample_counts, batch_size, window_steps=1, epochs=150, **options)
     state, boundary_failures = run.state, set()
     while not state.is_finished:
-        if state.opening is None and state.get_remaining_samples() < batch_size:
+        if state.pending_epoch is None and state.get_remaining_samples() < batch_size:
             run.open_epoch(boundary_failures)
-        selection = state.select_boundary_samples() if state.opening else run.select_samples(batch_size)
+        selection = state.select_boundary_samples() if state.pending_epoch else run.select_samples(batch_size)
         clients = set(selection.clients.tolist()) - {0, 1}
-        boundary_failures = boundary_failures | clients if clients and state.opening else set()
+        boundary_failures = boundary_failures | clients if clients and state.pending_epoch else set()
         for client in clients:
             run.depart_client(client, "no_progress")
         run.commit_windows(int(not clients))

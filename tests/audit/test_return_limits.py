@@ -19,7 +19,7 @@ def start_run(window_count=0, seed=0):
 
 
 def may_defer_client(run, client):
-    return deferral.may_defer_client(run.state.epoch.schedule, client, WINDOW_ROWS)
+    return deferral.may_defer_client(run.state.epoch.sampler, client, WINDOW_ROWS)
 
 
 def defer_and_readmit_clients(run, clients):
@@ -82,7 +82,7 @@ def test_audit_adds_up_the_deferrals_of_a_client(tmp_path, monkeypatch, remove_c
 def run_with_outages(run, clients, probability, generator):
     """Defer `clients` at random, and readmit each at random or when training would wait for it."""
     state = run.state
-    schedule = state.epoch.schedule
+    sampler = state.epoch.sampler
     while state.get_remaining_samples() > 2 * WINDOW_ROWS:
         for client in clients:
             if client in state.deferrals:
@@ -93,7 +93,7 @@ def run_with_outages(run, clients, probability, generator):
         while overdue_clients := [
             client
             for client in state.deferrals
-            if not deferral.is_within_deferral_limits(schedule, client, run.select_samples(WINDOW_ROWS).end)
+            if not deferral.is_within_deferral_limits(sampler, client, run.select_samples(WINDOW_ROWS).end)
         ]:
             run.readmit_client(overdue_clients[0])
         yield run.commit_windows(1)
@@ -113,9 +113,9 @@ def test_random_outages_keep_every_limit_and_drop_nothing(tmp_path, seed):
 
 def test_clients_that_are_deferred_whenever_possible_gain_a_bounded_share():
     run = RecordedRun([*[200] * 20, 36_000], 16, pipeline_depth=4)
-    schedule = run.state.epoch.schedule
+    sampler = run.state.epoch.sampler
     for _ in run_with_outages(run, range(20), 1.0, np.random.default_rng(0)):
-        if (counts := schedule.get_unused_counts()).sum() < 8000:
+        if (counts := sampler.get_unused_counts()).sum() < 8000:
             break
     assert 1.1 < counts[:20].sum() / counts.sum() / 0.1 < 1.35  # The limit of 1.25, with sampling noise.
 

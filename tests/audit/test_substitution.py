@@ -11,9 +11,9 @@ from gpsl.audit.replay import run_replay as replay
 from gpsl.audit.replay import substitute_replay
 from gpsl.audit.run import format_audit
 from gpsl.client.records import merge_revisions
-from gpsl.ledger.commands import Withdrawal
+from gpsl.ledger.commands import InvalidatedWindowRange
 from gpsl.replica.coordinator.membership.readmission import plan_keeping_return
-from gpsl.sampling import schedule, substitution
+from gpsl.sampling import sampler, substitution
 from gpsl.sampling.draws import draw_block
 from tests.audit.recorded_run import RecordedRun
 from tests.audit.test_promises import assert_violation
@@ -24,7 +24,7 @@ def select_planned_windows(run):
     selections, cursor = [], None
     for start, stop in itertools.pairwise(run.state.list_planned_steps()):
         row_count = (stop - start) * run.training.batch_size
-        if run.state.epoch.schedule.get_remaining_counts(cursor).sum() < row_count:
+        if run.state.epoch.sampler.get_remaining_counts(cursor).sum() < row_count:
             break
         selections.append(run.select_samples(row_count, cursor))
         cursor = selections[-1].end
@@ -34,7 +34,7 @@ def select_planned_windows(run):
 def get_slot_keys(selection):
     """Return the sample that each row's own client computes."""
     keys = substitution.encode_sample_keys(selection.clients, selection.positions)
-    keys[selection.hole_offsets] = selection.moved_keys
+    keys[selection.substituted_row_offsets] = selection.moved_keys
     return keys
 
 
@@ -81,14 +81,14 @@ def build_run(seed, sample_counts, batch_size):
 
 @pytest.mark.parametrize("seed", range(12))
 def test_events_keep_the_planned_rows_of_other_clients(seed, tmp_path, monkeypatch):
-    for module in (schedule, replay):
+    for module in (sampler, replay):
         monkeypatch.setattr(module, "MAX_RETURN_FRACTION", [0.2, 100][seed % 2])
     result = build_run(seed, [40, 25, 13, 8, 5, 3, 1], 3).audit(tmp_path)
     assert result.passed, format_audit(result)
 
 
 def test_statistics_accept_a_run_with_an_event_in_every_window(tmp_path, monkeypatch):
-    for module in (schedule, replay):
+    for module in (sampler, replay):
         monkeypatch.setattr(module, "MAX_RETURN_FRACTION", 100)
     result = build_run(4, [8000, 4000, 2000, 1000, 500, 100], 32).audit(tmp_path)
     assert result.passed, format_audit(result)
@@ -140,8 +140,8 @@ def test_last_revisions_of_a_window_give_its_rows():
         expected.indices,
         expected.labels,
     )
-    assert merge_revisions(records, [Withdrawal(0, 4, template.attempt)]) == []
-    assert merge_revisions(records, [Withdrawal(0, 4, template.attempt - 1)]) == [merged]
+    assert merge_revisions(records, [InvalidatedWindowRange(0, 4, template.attempt)]) == []
+    assert merge_revisions(records, [InvalidatedWindowRange(0, 4, template.attempt - 1)]) == [merged]
 
 
 def test_rounds_are_bounded_if_the_last_holes_need_every_free_sample(tmp_path, monkeypatch):

@@ -9,11 +9,11 @@ import torch
 
 from gpsl.client.datasets import open_epochs
 from gpsl.client.datasets.sample_list import SAMPLE_LISTS_DIRECTORY_NAME, read_sample_ids
-from gpsl.client.records import read_client_names, read_sample_records, read_withdrawals
+from gpsl.client.records import read_client_names, read_invalidated_ranges, read_sample_records
 from gpsl.client.validation.split_store import SPLIT_HISTORIES_DIRECTORY_NAME
 from gpsl.errors import DataError
 from gpsl.ledger.chain import ChainFile, encode_link
-from gpsl.ledger.commands import Withdrawal
+from gpsl.ledger.commands import InvalidatedWindowRange
 from tests.cli.image_task import write_clinic, write_labels
 from tests.client.test_sample_identity import (
     NumberedSamples,
@@ -32,9 +32,12 @@ def test_deleted_records_directory_is_created_again(tmp_path, caplog):
     worker.chain.append_links(0, encode_link(bytes(16), 0, 0, bytes(32), bytes(32)))
     request_rows(worker, allocation, [0])
     shutil.rmtree(tmp_path / "records")
-    worker.record_withdrawal(Withdrawal(1, 2, 3))
+    worker.record_invalidated_range(InvalidatedWindowRange(1, 2, 3))
     request_rows(worker, allocation, [1])
-    assert read_withdrawals(run_directory) == [Withdrawal(1, 2, 3)] and "deleted or moved" in caplog.text
+    assert (
+        read_invalidated_ranges(run_directory) == [InvalidatedWindowRange(1, 2, 3)]
+        and "deleted or moved" in caplog.text
+    )
     assert [len(records) for _, records in read_sample_records(run_directory)] == [2]
     assert ChainFile(run_directory / "chain").get_link_count() == 1
 

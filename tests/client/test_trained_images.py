@@ -12,7 +12,7 @@ from gpsl.client.validation import split_store
 from gpsl.client.validation.former_splits import FORMER_SPLITS_DIRECTORY_NAME, FormerSplit
 from gpsl.client.validation.trained_images import TRAINED_IMAGES_DIRECTORY_NAME
 from gpsl.data import ImageDataset
-from gpsl.ledger.commands import Withdrawal
+from gpsl.ledger.commands import InvalidatedWindowRange
 from tests.cli.image_task import IMAGE_SIZE
 from tests.client.split_clinic import Clinic
 from tests.client.test_sample_identity import Augmented
@@ -153,7 +153,7 @@ def test_only_the_windows_of_the_evaluated_steps_count(tmp_path):
     clinic.open_epoch(NumberedImages(tmp_path / "training", range(15)), validation)
     clinic.request_rows(attempt=1)
     assert clinic.run_evaluation() == list(range(10, 20))
-    clinic.worker.record_withdrawal(Withdrawal(step=1, planned_steps=2, attempt=1))
+    clinic.worker.record_invalidated_range(InvalidatedWindowRange(step=1, planned_steps=2, attempt=1))
     clinic.step += 1
     assert clinic.run_evaluation() == list(range(10, 20))
     clinic.commit_step()

@@ -7,7 +7,7 @@ from gpsl.audit.run import audit_run
 from gpsl.consensus.log_segments import read_entries
 from gpsl.deployment.bundle import read_bundle_file
 from gpsl.deployment.provision import reissue_cluster
-from gpsl.errors import OLD_RUN_REMEDY
+from gpsl.errors import OLD_RUN_HINT
 from gpsl.ledger.commands import CommitWindow, decode_record
 from gpsl.ledger.replica_files import ReplicaFiles
 from gpsl.model.export import read_state_dicts
@@ -40,7 +40,7 @@ def test_run_with_planned_partial_steps_is_refused_and_keeps_its_data(tmp_path):
     output, template = simulation.output_directory, read_bundle_file(RELEASE)
     reissue_cluster(output / "bundles", template, template.clients, template.clients)
     with simulation.start() as process:
-        assert OLD_RUN_REMEDY in simulation.wait_for_exit(process, 1)
+        assert OLD_RUN_HINT in simulation.wait_for_exit(process, 1)
     consensus_directory = ReplicaFiles(output / "replicas" / "0").consensus_directory
     entries = list(read_entries(consensus_directory, 1))
     records = [decode_record(entry.payload).command for entry in entries if entry.payload]

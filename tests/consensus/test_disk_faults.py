@@ -271,7 +271,7 @@ def test_a_corrupt_record_is_not_replaced_by_an_entry_of_another_term():
     log.repair_records([msgspec.structs.replace(entry, term=entry.term - 1, payload=b"stale")])
     cluster.run_for(2)
     assert log.corruption is not None
-    cluster.network.heal()
+    cluster.network.clear_faults()
     cluster.wait_until(lambda: log.corruption is None)
     assert next(scan_log(file_system, entry.index, entry.index))[0] == entry
 

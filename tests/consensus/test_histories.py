@@ -116,7 +116,7 @@ def test_a_replica_that_was_paused_during_an_override_stays_out(was_leader, elec
     paused_process, cluster.nodes[2].get_role = cluster.nodes[2].process, lambda: None
     payloads = commit_payloads(cluster, b"kept", 5)
     del cluster.nodes[2].get_role
-    cluster.network.heal()
+    cluster.network.clear_faults()
     paused_process.resume()
     cluster.propose(2, b"stale")
     cluster.run_for(15)

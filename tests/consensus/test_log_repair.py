@@ -112,7 +112,7 @@ def test_uncommitted_records_behind_a_torn_one_are_discarded(has_leader):
         node.kill(loses_power=True)
     corrupt_record(cluster.nodes[0], last_index - 1)
     cluster.run_for(5)
-    cluster.network.heal()
+    cluster.network.clear_faults()
     cluster.nodes[0].start() if has_leader else cluster.start()
     cluster.wait_until(lambda: cluster.nodes[0].get_role() in ("follower", "leader"))
     cluster.wait_for_payloads([] if has_leader else PAYLOADS[:1])

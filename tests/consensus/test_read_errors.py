@@ -91,7 +91,7 @@ def test_only_the_operator_discards_an_unreadable_entry_without_another_copy(nam
     node.corrupt_file(path, -1, is_unreadable=True)
     for replica_id in range(3):
         cluster.restart(replica_id)
-    cluster.network.heal()
+    cluster.network.clear_faults()
     cluster.run_for(OUTAGE_DURATION)
     assert f"{path} is unreadable" in cluster.get_status(0).problem
     assert "override-recovery --replica 0" in cluster.get_status(0).problem

@@ -38,7 +38,7 @@ def run_vote_of_a_wiped_replica():
     cluster.network.partition({2, 3, 4})
     cluster.wipe_and_restart(2)
     cluster.run_for(5)
-    cluster.network.heal()
+    cluster.network.clear_faults()
     cluster.wait_for_payloads([b"committed"])
 
 
@@ -152,7 +152,7 @@ def test_a_replica_whose_committed_entries_an_override_lost_says_so():
     cluster.commit(b"lost")
     cluster.run_for(2)
     cluster.nodes[0].kill()
-    cluster.network.heal()
+    cluster.network.clear_faults()
     cluster.wipe_and_restart(1)
     cluster.nodes[1].process.send_message(OverrideRecovery())
     cluster.checker.discard_history(1)

@@ -71,7 +71,7 @@ def test_a_shrink_with_an_empty_replica_loses_no_entry_that_only_removed_replica
     assert [cluster.get_status(replica_id).role for replica_id in (0, 1, 5)] == ["recovering"] * 3
     cluster.nodes[2].is_retired = False
     cluster.nodes[2].replace_disk()
-    cluster.network.heal()
+    cluster.network.clear_faults()
     cluster.finish_change()
     assert [cluster.get_payloads(replica_id) for replica_id in (0, 1, 5)] == [[b"only on 2, 3 and 4"]] * 3
     cluster.check_disks()
@@ -193,7 +193,7 @@ def test_a_gap_in_the_log_waits_for_no_removed_replica():
         cluster.nodes[replica_id].retire()
     for replica_id in (1, 2):
         cluster.restart(replica_id)
-    cluster.network.heal()
+    cluster.network.clear_faults()
     cluster.finish_change()
     cluster.check_disks()
 
@@ -240,7 +240,7 @@ def recover_after_a_vote_for_an_added_replica():
     cluster.network.partition({0, 1, 2})
     cluster.wipe_and_restart(1)
     cluster.run_for(5)
-    cluster.network.heal()
+    cluster.network.clear_faults()
     cluster.wait_until(lambda: cluster.get_status(1).role != "recovering")
     return vote_term, cluster.get_status(1).term
 

@@ -86,13 +86,17 @@ def read_run(entries, records_directory, run_id, weights):
     unrevised_windows = {}
     for directory in records_directory.glob(f"*/{run_id.hex()}"):
         client = int(directory.parent.name)
-        withdrawals = [
-            c.withdrawal for c in result.list_commands(commands.DeferClients) if client in c.clients
+        invalidated_ranges = [
+            c.invalidated_range for c in result.list_commands(commands.DeferClients) if client in c.clients
         ]
         for command in result.list_commands(commands.DepartClients):
-            withdrawals += [command.withdrawal for d in command.departures if d.client == client]
+            invalidated_ranges += [
+                command.invalidated_range for d in command.departures if d.client == client
+            ]
         records = [record for _, file_records in read_sample_records(directory) for record in file_records]
-        for record in merge_revisions((r for r in records if (r.window, r.attempt) in windows), withdrawals):
+        for record in merge_revisions(
+            (r for r in records if (r.window, r.attempt) in windows), invalidated_ranges
+        ):
             key = record.window, record.attempt
             windows[key] = add_rows(windows[key], client, record)
         for record in records:

@@ -102,7 +102,7 @@ def test_finished_client_layers_train_in_a_share_of_the_steps_that_a_client_adds
 
 def test_return_adds_no_steps_for_another_departed_client():
     settings = RunSettings(TrainingSettings(batch_size=10, epochs=4))
-    run = RunState(b"run", settings, 1, None, None, b"run", total_steps=80, holdings={2: 800})
+    run = RunState(b"run", settings, 1, None, None, b"run", total_steps=80, max_sample_counts={2: 800})
     allocations = [commands.Allocation(0, 100, b"")] * 2
     apply_run_command(run, commands.OpenEpoch(0, [*allocations, None], b""), b"")
     run.departures = {
@@ -117,9 +117,9 @@ def test_return_adds_no_steps_for_another_departed_client():
 @pytest.mark.parametrize(("epochs", "total_steps", "expected"), [(4, 112, 112), (2, 41, 51)])
 def test_new_limits_replace_the_horizon_of_a_pending_opening(epochs, total_steps, expected):
     run = RunState(b"run", RunSettings(TrainingSettings(epochs=2)), 1, None, None, b"run", total_steps=41)
-    run.opening = commands.OpenEpoch(1, [], b"\0\0", extended_total_steps=51)
+    run.pending_epoch = commands.OpenEpoch(1, [], b"\0\0", extended_total_steps=51)
     apply_run_command(run, commands.ContinueRun(b"id", epochs, None, total_steps, 1.0, False), b"")
-    assert run.opening.extended_total_steps == expected
+    assert run.pending_epoch.extended_total_steps == expected
 
 
 def format_closed_hours():

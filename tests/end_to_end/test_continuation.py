@@ -98,7 +98,7 @@ def test_drop_guard_judges_the_epoch_that_only_lent_samples(cluster, tmp_path):
     cluster.resume_run()
     assert cluster.finish_run().audit.dropped_samples == 0
     continue_run(cluster, epochs=2)
-    assert cluster.accept_loss() == api.GuardedLoss(shortfalls={"0": 140})
+    assert cluster.accept_loss() == api.GuardedLoss(missing_sample_counts={"0": 140})
     assert cluster.finish_run().audit.dropped_samples == 140
 
 

@@ -196,7 +196,10 @@ def test_shorter_sample_list_holds_the_next_epoch_until_it_is_complete(expected,
     overrides.write_content({"sample_counts": [100, *SAMPLE_COUNTS[1:]]})
     cluster.resume_run()
     status = cluster.wait_for_block()
-    assert (status.run.epoch, status.leader.guarded_loss) == (0, api.GuardedLoss(shortfalls={"0": 140}))
+    assert (status.run.epoch, status.leader.guarded_loss) == (
+        0,
+        api.GuardedLoss(missing_sample_counts={"0": 140}),
+    )
     overrides.write_content({})
     assert_same_result(cluster.finish_run(), expected)
 

@@ -60,7 +60,7 @@ def test_step_without_a_deferred_client_is_not_exact_unlike_one_after_a_departur
     for entry in read_ledger(DIRECTORY / "30b5bc1" / "output" / "ledger"):
         command = commands.decode_record(entry.payload).command if entry.payload else None
         if is_deferred and isinstance(command, commands.DepartClients):
-            command = commands.DeferClients([2], command.withdrawal)
+            command = commands.DeferClients([2], command.invalidated_range)
             entry = replace(entry, payload=commands.encode_record(command, 0.0))
         entries.append(entry)
         if command:

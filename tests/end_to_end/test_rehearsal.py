@@ -5,7 +5,7 @@ import pytest
 
 from gpsl.model.export import read_state_dicts
 from gpsl.model.task import prefix_state_dicts
-from gpsl.planning.rehearsal import LocalRun
+from gpsl.planning.local_run import LocalRun
 from gpsl.simulation.workload import Workload
 from tests.end_to_end.cluster import BATCH_SIZE, SAMPLE_COUNTS
 from tests.training.reference import assert_weights_close

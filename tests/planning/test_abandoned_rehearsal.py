@@ -1,7 +1,7 @@
 import msgspec
 from msgspec.structs import replace
 
-from gpsl.planning import rehearsal
+from gpsl.planning import local_run
 from gpsl.replica.trainer.engine import TrainingEngine
 from gpsl.schedule.limits import choose_pipeline_settings
 from gpsl.settings import RunSettings, WindowSchedule
@@ -19,14 +19,14 @@ def test_rehearsal_whose_trial_fails_equals_one_without_a_trial(monkeypatch):
     def force_trial(training, *arguments):
         return replace(choose_pipeline_settings(training, *arguments), trial=training.trial)
 
-    def rehearse_run(**settings):
+    def train_local_run(**settings):
         training = {"batch_size": 8, "window_steps": 2, "pipeline_depth": 2} | settings
         document = {"training": training, "population": {"sample_counts": [100, 60]}}
-        return rehearsal.rehearse_run(msgspec.convert(document, Workload))
+        return local_run.train_local_run(msgspec.convert(document, Workload))
 
     monkeypatch.setattr(TrainingEngine, "update_client_half", fail_trial)
-    monkeypatch.setattr(rehearsal, "choose_pipeline_settings", force_trial)
-    expected = rehearse_run(
+    monkeypatch.setattr(local_run, "choose_pipeline_settings", force_trial)
+    expected = train_local_run(
         trial=False, sample_order_seed=RunSettings().derive_successor().training.sample_order_seed
     )
-    assert rehearse_run(trial=True) == replace(expected, abandoned_windows=expected.windows[:3])
+    assert train_local_run(trial=True) == replace(expected, abandoned_windows=expected.windows[:3])

@@ -6,7 +6,7 @@ import torch
 from torch import nn
 
 import gpsl
-from gpsl.planning.rehearsal import rehearse_run
+from gpsl.planning.local_run import train_local_run
 from gpsl.simulation.workload import Workload
 
 pytestmark = pytest.mark.filterwarnings("ignore:Detected call of `lr_scheduler.step")
@@ -55,7 +55,7 @@ class UnscaledTargetTask(gpsl.Task):
 def measure_r2(**training):
     training |= {"task": f"{__name__}:UnscaledTargetTask", "batch_size": 32}
     document = {"training": training, "population": {"sample_counts": [48_000, 48_000]}}
-    return rehearse_run(msgspec.convert(document, Workload)).metrics["r2"]
+    return train_local_run(msgspec.convert(document, Workload)).metrics["r2"]
 
 
 @pytest.mark.slow

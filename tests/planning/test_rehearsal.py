@@ -5,7 +5,7 @@ from pathlib import Path
 import pytest
 
 from benchmarks.accuracy.measure_random_task import measure_random_task
-from gpsl.planning.rehearsal import rehearse_run
+from gpsl.planning.local_run import train_local_run
 from gpsl.simulation.workload_files import load_workload
 
 pytestmark = pytest.mark.filterwarnings("ignore:Detected call of `lr_scheduler.step")
@@ -16,16 +16,16 @@ EXACT = ("training.window_steps=1", "training.pipeline_depth=1")
 
 
 def rehearse_workload(name, *overrides):
-    return rehearse_run(load_workload(SUITE_DIRECTORY / f"{name}.toml", list(overrides), None))
+    return train_local_run(load_workload(SUITE_DIRECTORY / f"{name}.toml", list(overrides), None))
 
 
 def measure_mean_accuracy(name, *overrides):
-    rehearsals = [rehearse_workload(name, f"training.seed={seed}", *overrides) for seed in (1, 2, 3)]
-    return sum(rehearsal.metrics["accuracy"] for rehearsal in rehearsals) / len(rehearsals)
+    local_runs = [rehearse_workload(name, f"training.seed={seed}", *overrides) for seed in (1, 2, 3)]
+    return sum(local_run.metrics["accuracy"] for local_run in local_runs) / len(local_runs)
 
 
-def count_rounds(rehearsal):
-    return round(sum(1 / (window.delay_windows + 1) for window in rehearsal.windows))
+def count_rounds(local_run):
+    return round(sum(1 / (window.delay_windows + 1) for window in local_run.windows))
 
 
 def measure_and_check_accuracy(index):
@@ -103,10 +103,10 @@ def test_accuracy_of_exact_training_is_kept_with_either_verdict(index):
 
 @pytest.mark.slow
 def test_warmup_does_not_lead_to_exact_training():
-    rehearsal = rehearse_workload(
+    local_run = rehearse_workload(
         "docs_16000", "training.task=benchmarks.accuracy.suite_tasks:SyntheticWarmupTask"
     )
-    assert count_rounds(rehearsal) == 1_009  # 16,000 steps at the rate's staleness limit of 16, and the ramp.
+    assert count_rounds(local_run) == 1_009  # 16,000 steps at the rate's staleness limit of 16, and the ramp.
 
 
 @pytest.mark.slow

@@ -11,8 +11,8 @@ from torch import nn
 
 import gpsl
 from gpsl.client.passes.engine import ClientEngine
+from gpsl.planning.local_run import CPU, train_local_run
 from gpsl.planning.pooled_data import PooledData
-from gpsl.planning.rehearsal import CPU, rehearse_run
 from gpsl.simulation.workload import Workload
 from gpsl.simulation.workload_files import build_run_settings
 
@@ -87,24 +87,24 @@ def test_each_epoch_trains_on_its_own_dataset(growth):
 )
 def test_windows_follow_the_size_of_each_epoch(growth, expected_lengths):
     """Epochs of 10, 9, 8 and 7 samples fill 9 batches of 4."""
-    windows = rehearse_run(build_epoch_workload({"growth": growth}, window_steps=8)).windows
+    windows = train_local_run(build_epoch_workload({"growth": growth}, window_steps=8)).windows
     assert [window.step_count for window in windows] == expected_lengths
 
 
 @pytest.mark.parametrize("damage", ["nan", "error", "shape"])
 def test_unreadable_sample_is_skipped(damage):
     assert sorted(list_training_labels({"damage": damage})[:18]) == sorted([*range(1, SAMPLE_COUNT)] * 2)
-    assert rehearse_run(build_epoch_workload({"damage": damage})).metrics["row_count"] == SAMPLE_COUNT - 1
+    assert train_local_run(build_epoch_workload({"damage": damage})).metrics["row_count"] == SAMPLE_COUNT - 1
 
 
 @pytest.mark.parametrize(("metric", "expected_steps"), [("row_count:max", 8), ("loss", 10)])
 def test_early_stopping_ends_a_rehearsal_and_changes_no_step(metric, expected_steps):
     config = {"noise": 1}
-    actual = rehearse_run(
+    actual = train_local_run(
         build_epoch_workload(config, early_stopping_metric=metric, checkpoint_interval_steps=2)
     )
     assert len(actual.windows) == expected_steps
-    assert actual.metrics == rehearse_run(build_epoch_workload(config, max_steps=expected_steps)).metrics
+    assert actual.metrics == train_local_run(build_epoch_workload(config, max_steps=expected_steps)).metrics
 
 
 class RelativeDataset(NumberedDataset):

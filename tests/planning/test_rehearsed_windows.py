@@ -4,7 +4,7 @@ import msgspec
 import pytest
 
 from gpsl.model.tensors import WeightsCodec
-from gpsl.planning.rehearsal import LocalRun
+from gpsl.planning.local_run import LocalRun
 from gpsl.replica.trainer.stale_update.integrated_update import IntegratedUpdate
 from gpsl.simulation.synthetic import SyntheticTask
 from gpsl.simulation.workload import Workload
@@ -37,7 +37,7 @@ def test_client_weights_lack_the_updates_of_the_windows_in_flight(monkeypatch):
     class ClientCodec(WeightsCodec):
         """The trainer also loads client-side weights."""
 
-    monkeypatch.setattr("gpsl.planning.rehearsal.WeightsCodec", ClientCodec)
+    monkeypatch.setattr("gpsl.planning.local_run.WeightsCodec", ClientCodec)
     run = build_run()
     loaded_weights = record_last_argument(monkeypatch, ClientCodec, "load_weights")
     versions = [run.engine.model.encode_client_weights()]

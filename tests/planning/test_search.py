@@ -24,8 +24,8 @@ def search(deficits_by_candidate, metric="accuracy", metric_names=(), job_count=
     goals = list(map(parse_metric_goal, metric_names))
     candidates = [Candidate({"index": index}, index) for index in range(len(deficits_by_candidate))]
     with ThreadPoolExecutor(job_count) as executor:
-        submit_rehearsal = functools.partial(executor.submit, rehearse)
-        return list(search_candidates(candidates, submit_rehearsal, range(4), goals, 0.005, job_count))
+        submit_local_run = functools.partial(executor.submit, rehearse)
+        return list(search_candidates(candidates, submit_local_run, range(4), goals, 0.005, job_count))
 
 
 @pytest.mark.parametrize("metric", ["accuracy", "auroc_mean", "loss"])

@@ -7,7 +7,7 @@ from torch import nn
 
 import gpsl
 from gpsl.errors import GpslError
-from gpsl.planning.rehearsal import rehearse_run
+from gpsl.planning.local_run import train_local_run
 from gpsl.simulation.workload import Workload
 
 
@@ -39,7 +39,7 @@ class ConstantLabelTask(gpsl.Task):
 def rehearse_label_range(dtypes):
     training = {"task": f"{__name__}:ConstantLabelTask", "batch_size": 8}
     values = {"training": training, "task": {"dtypes": dtypes}, "population": {"sample_counts": [32, 32]}}
-    metrics = rehearse_run(msgspec.convert(values, Workload)).metrics
+    metrics = train_local_run(msgspec.convert(values, Workload)).metrics
     return metrics["min_label"], metrics["max_label"]
 
 

@@ -67,9 +67,9 @@ def build_example(schema, number):
 
 
 def list_fields(value, path=""):
-    """Return the leaves of a decoded message, by their dotted field names."""
+    """Return the leaves of a decoded message, by the dotted names under which they are encoded."""
     if isinstance(value, msgspec.Struct):
-        value = msgspec.structs.asdict(value)
+        value = dict(zip(value.__struct_encode_fields__, msgspec.structs.astuple(value), strict=True))
     if isinstance(value, dict | list | tuple):
         items = value.items() if isinstance(value, dict) else enumerate(value)
         return {

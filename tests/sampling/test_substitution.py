@@ -11,8 +11,8 @@ import pytest
 from scipy import stats
 
 from gpsl.replica.coordinator.membership import readmission
-from gpsl.sampling import EpochSchedule, deferral, returns, substitution
-from gpsl.sampling import schedule as rules
+from gpsl.sampling import EpochSampler, deferral, returns, substitution
+from gpsl.sampling import sampler as rules
 from gpsl.sampling.draws import SLOT_DTYPE
 from gpsl.settings import RunSettings, TrainingSettings
 
@@ -31,8 +31,8 @@ class Epoch:
     def __init__(self, counts, choices):
         self.samples, self._choices, self._pending_rows = [], iter(choices), None
         slots = self.choose(sorted(set(itertools.permutations(np.repeat(range(len(counts)), counts)))))
-        self.schedule = EpochSchedule.from_counts(np.array(counts), np.zeros(len(counts), np.int64))
-        self.schedule.sequence.append_block(np.array(slots, SLOT_DTYPE))
+        self.sampler = EpochSampler.from_counts(np.array(counts), np.zeros(len(counts), np.int64))
+        self.sampler.sequence.append_block(np.array(slots, SLOT_DTYPE))
 
     def choose(self, options):
         options = list(options)
@@ -47,26 +47,26 @@ class Epoch:
         return np.array(self.choose(itertools.product(range(candidate_count), repeat=len(rows))))
 
     def commit_window(self, row_count, planned_rows):
-        selection = self.schedule.select_samples(row_count)
-        self.schedule.commit_selection(selection, planned_rows)
+        selection = self.sampler.select_samples(row_count)
+        self.sampler.commit_selection(selection, planned_rows)
         self.samples += zip(selection.clients.tolist(), selection.positions.tolist(), strict=True)
 
     def commit_rest(self, window_rows, pipeline_depth):
-        while row_count := min(window_rows, self.schedule.get_remaining_counts().sum()):
+        while row_count := min(window_rows, self.sampler.get_remaining_counts().sum()):
             self.commit_window(row_count, len(self.samples) + pipeline_depth * window_rows)
 
     def readmit_client(self, client, planned_row_count):
-        schedule, planned = self.schedule, ()
-        end, slot_count = schedule.cursor, len(schedule.sequence)
+        sampler, planned = self.sampler, ()
+        end, slot_count = sampler.cursor, len(sampler.sequence)
         if planned_row_count:
-            end = schedule._scan_slots(planned_row_count, end).end
-            planned_slots = end.slot_offset - schedule.sequence.consumed_count
-            hole_slots = schedule.find_hole_slots(client, planned_row_count, schedule.cursor)
-            planned = len(self.samples) + planned_row_count, planned_slots, hole_slots
+            end = sampler._scan_slots(planned_row_count, end).end
+            planned_slots = end.slot_offset - sampler.sequence.consumed_count
+            substituted_slots = sampler.find_substituted_slots(client, planned_row_count, sampler.cursor)
+            planned = len(self.samples) + planned_row_count, planned_slots, substituted_slots
             slot_count -= planned_slots
         missed_count = end.skipped_counts[client]
         offsets = self.choose(itertools.combinations(range(slot_count + missed_count), missed_count))
-        schedule.readmit_client(client, np.array(offsets, np.int64), *planned)
+        sampler.readmit_client(client, np.array(offsets, np.int64), *planned)
 
 
 def enumerate_epochs(monkeypatch, counts, run_epoch, choices=()):
@@ -99,7 +99,7 @@ def apply_sample_orders(probabilities, counts):
 @pytest.mark.parametrize(("window_rows", "pipeline_depth"), [(1, 2), (2, 1)])
 def test_every_order_is_equally_likely_after_a_departure(monkeypatch, window_rows, pipeline_depth):
     def run_epoch(epoch):
-        epoch.schedule.remove_client(0, window_rows * pipeline_depth)
+        epoch.sampler.remove_client(0, window_rows * pipeline_depth)
         epoch.commit_rest(window_rows, pipeline_depth)
 
     counts = [2, 2, 1]
@@ -111,7 +111,7 @@ def test_every_order_is_equally_likely_after_a_departure(monkeypatch, window_row
 def test_every_order_is_equally_likely_with_an_unreadable_sample(monkeypatch, window_rows, pipeline_depth):
     def run_epoch(epoch):
         position = epoch.choose(range(3))
-        epoch.schedule.drop_samples(0, [position])
+        epoch.sampler.drop_samples(0, [position])
         epoch.commit_rest(window_rows, pipeline_depth)
         epoch.samples = [(c, other - (c == 0 and other > position)) for c, other in epoch.samples]
 
@@ -126,7 +126,7 @@ def test_every_order_is_equally_likely_with_an_unreadable_sample(monkeypatch, wi
 )
 def test_every_order_is_equally_likely_after_a_return(monkeypatch, counts, planned_row_count):
     def run_epoch(epoch):
-        epoch.schedule.remove_client(0, 2)
+        epoch.sampler.remove_client(0, 2)
         epoch.commit_window(1, 2)
         epoch.readmit_client(0, planned_row_count)
         epoch.commit_rest(1, 2)
@@ -140,9 +140,9 @@ def test_every_order_is_equally_likely_after_a_return(monkeypatch, counts, plann
 @pytest.mark.slow
 def test_every_order_is_equally_likely_if_the_client_of_a_substitute_leaves_and_returns(monkeypatch):
     def run_epoch(epoch):
-        epoch.schedule.remove_client(0, 2)
+        epoch.sampler.remove_client(0, 2)
         epoch.commit_window(1, 2)
-        epoch.schedule.remove_client(1, 2)
+        epoch.sampler.remove_client(1, 2)
         epoch.readmit_client(1, 1)
         epoch.commit_rest(1, 2)
 
@@ -167,23 +167,19 @@ def enumerate_two_returns(monkeypatch, max_return_fraction, planned_step_counts,
 
         monkeypatch.setattr(readmission, "draw_return_offsets", draw_offsets)
         settings = RunSettings(TrainingSettings(batch_size=1))
-        run = SimpleNamespace(
-            epoch=epoch, settings=settings, step_count=0, deferrals=epoch.schedule.deferrals
-        )
-        run.get_remaining_samples = lambda: epoch.schedule.get_remaining_counts().sum()
+        run = SimpleNamespace(epoch=epoch, settings=settings, step_count=0, deferrals=epoch.sampler.deferrals)
+        run.get_remaining_samples = lambda: epoch.sampler.get_remaining_counts().sum()
         for client in range(2):
-            epoch.schedule.remove_client(client, hole_rows, is_deferred=True)
+            epoch.sampler.remove_client(client, hole_rows, is_deferred=True)
         for client, step_count in enumerate(planned_step_counts):
             run.list_planned_steps = list(range(step_count + 1)).copy
             run.planned_windows = [SimpleNamespace(trains_client=True)] * step_count
             command = readmission.plan_keeping_return(run, client, None)
             command = command or readmission.plan_reselecting_return(run, client, None)
             offsets, holes = (
-                np.frombuffer(values, "<u4") for values in (command.offsets, command.hole_slots)
+                np.frombuffer(values, "<u4") for values in (command.offsets, command.substituted_slots)
             )
-            epoch.schedule.readmit_client(
-                client, offsets, command.planned_steps, command.planned_slots, holes
-            )
+            epoch.sampler.readmit_client(client, offsets, command.planned_steps, command.planned_slots, holes)
         epoch.commit_rest(1, 2)
 
     monkeypatch.setattr(rules, "MAX_RETURN_FRACTION", max_return_fraction)

@@ -91,7 +91,7 @@ def audit_entries(
 
     epochs = _summarize_epochs(history)
     losses = [
-        EpochLoss.from_counts(epoch.index, epoch.holdings, epoch.missing, len(epoch.unknown_clients))
+        EpochLoss.from_counts(epoch.index, epoch.max_sample_counts, epoch.missing, len(epoch.unknown_clients))
         for epoch in history.own_epochs
     ]
     dropped_samples = sum(loss.dropped_samples for loss in losses)
@@ -176,7 +176,8 @@ def _summarize_epochs(history: History) -> list[EpochSummary]:
             EpochSummary(
                 epoch=epoch.index,
                 client_count=sum(allocation is not None for allocation in epoch.allocations),
-                registered=int((epoch.holdings if is_own else epoch.registered).sum()) + unlisted_count,
+                registered=int((epoch.max_sample_counts if is_own else epoch.registered).sum())
+                + unlisted_count,
                 used=int(epoch.used.sum()) + unlisted_count,
                 dropped=int((epoch.missing if is_own else epoch.dropped).sum()),
                 borrowed=int(epoch.borrowed.sum()),
@@ -190,7 +191,7 @@ def _summarize_epochs(history: History) -> list[EpochSummary]:
 def _summarize_deciles(history: History) -> list[DecileSummary]:
     epochs = history.own_epochs
     zeros = np.zeros(len(history.client_names), np.int64)
-    registered = sum((epoch.holdings for epoch in epochs), zeros)
+    registered = sum((epoch.max_sample_counts for epoch in epochs), zeros)
     dropped = sum((epoch.missing for epoch in epochs), zeros)
     return [
         DecileSummary(index + 1, int(mask.sum()), int(registered[mask].sum()), int(dropped[mask].sum()))

@@ -18,8 +18,8 @@ from gpsl.client.records import (
     CHAIN_FILE_NAME,
     list_record_files,
     merge_revisions,
+    read_invalidated_ranges,
     read_sample_records,
-    read_withdrawals,
 )
 from gpsl.errors import GpslError
 from gpsl.ledger.chain import ChainFile, find_attempt_starts, find_first_invalid_link
@@ -153,7 +153,7 @@ def _search_run(
     link_count, attempt_starts = _read_history(directory)
     files = list(read_sample_records(directory))
     records = (record for _, file_records in files for record in file_records)
-    for record in merge_revisions(records, read_withdrawals(directory)):
+    for record in merge_revisions(records, read_invalidated_ranges(directory)):
         is_committed = record.window + 1 < link_count
         start_count = bisect.bisect_left(attempt_starts, (record.window + 2,))
         if is_committed and attempt_starts[start_count - 1][1] != record.attempt:

@@ -251,12 +251,12 @@ def _register_certificate(
         raise GpslError(f"the bundle {directory} is not valid: {error}") from error
     except GpslError as error:
         # The request may have committed, so the bundle is kept. Registering it again is harmless.
-        remedy = (
+        error_hint = (
             "repeat this command"
             if purpose == "renew"
             else f"run: {_format_register_command(issued.identity.name, directory)}"
         )
-        raise GpslError(f"the registration is not confirmed ({error}); {remedy}") from error
+        raise GpslError(f"the registration is not confirmed ({error}); {error_hint}") from error
     if revokes_others or purpose == "admit":
         fetch_clients(operator)  # Any later request copies the changed revocations to the bundle.
 

@@ -171,7 +171,10 @@ def format_delay(leader: "LeaderStatus") -> Iterator[str]:
 def describe_loss(loss: "GuardedLoss") -> list[str]:
     return [
         *(f"{name}: all samples, until it returns" for name in loss.absent_clients),
-        *(f"{name}: {count:,} samples that it no longer lists" for name, count in loss.shortfalls.items()),
+        *(
+            f"{name}: {count:,} samples that it no longer lists"
+            for name, count in loss.missing_sample_counts.items()
+        ),
         *(f"{name}: every sample that it cannot read" for name in loss.unreadable_clients),
         *["the samples of the steps that cannot be repeated"] * bool(loss.sealed_attempt),
     ]

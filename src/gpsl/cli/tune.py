@@ -78,9 +78,9 @@ def _describe_cost(cost: "TuneCost", length: "RunLength", seed_count: int, job_c
     from gpsl.cli.plan_report import format_duration
 
     min_count = 2 * (1 + seed_count)  # Exact training and one schedule, which is screened and then confirmed.
-    min_s = max(2, min_count / job_count) * cost.rehearsal_s
+    min_s = max(2, min_count / job_count) * cost.local_run_s
     yield (
-        f"A rehearsal of {length.total_steps:,} steps takes about {format_duration(cost.rehearsal_s)}. "
+        f"A rehearsal of {length.total_steps:,} steps takes about {format_duration(cost.local_run_s)}. "
         f"With {job_count} at a time, the first {min_count} take about {format_duration(min_s)}, and each "
         f"schedule that fails adds 1 or {1 + seed_count}."
     )

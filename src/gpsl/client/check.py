@@ -21,7 +21,7 @@ from gpsl.deployment.bundle import Bundle
 from gpsl.errors import GpslError
 from gpsl.model.loading import convert_task_errors, describe_exception
 from gpsl.protocol import client_messages as wire
-from gpsl.protocol.validation_skips import REMEDY, SKIP_REASONS
+from gpsl.protocol.validation_skips import ERROR_HINT, SKIP_REASONS
 from gpsl.transport.dialing import Address, Connector
 from gpsl.transport.tls import build_client_context
 
@@ -74,7 +74,8 @@ class DatasetScan:
         name = describe_row(self.loader.dataset, min(rows))
         return [
             f"an evaluation would skip {len(rows):,} validation samples that have the id, the index, the "
-            f"group or the content of a training sample, such as {name}; if they are other samples, {REMEDY}"
+            f"group or the content of a training sample, such as {name}; "
+            f"if they are other samples, {ERROR_HINT}"
         ]
 
 

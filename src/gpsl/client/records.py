@@ -8,7 +8,7 @@ A records directory has one subdirectory for each run, named by the run id in he
 - `uploads-NNNNNN`: see `gpsl.client.upload_records`.
 - `previous-run-ID`: an empty file that names the run before this one in the ledger, if any.
 - `gradient-windows`, of 0.3.0 only: ignored.
-- `withdrawal-STEP-PLANNED_STEPS-ATTEMPT`: an empty file for each `Withdrawal` that the client was told of.
+- `withdrawal-STEP-PLANNED_STEPS-ATTEMPT`: an empty file for each received `InvalidatedWindowRange`.
 
 A record is on disk before its reply is sent. It counts only if the chain's link `window + 1` has the same
 attempt, and no withdrawal contains it. It may occur more than once. Records hold indices, never sample ids.
@@ -27,7 +27,7 @@ import numpy as np
 
 from gpsl.client.connection.chain import HISTORY_NAME, ClientChain
 from gpsl.errors import GpslError
-from gpsl.ledger.commands import Withdrawal
+from gpsl.ledger.commands import InvalidatedWindowRange
 from gpsl.ledger.layout import RowType
 from gpsl.storage.files import LocalFileSystem, create_directory
 from gpsl.storage.records import encode_record, iterate_records
@@ -147,13 +147,15 @@ def read_record_files(
             yield header, list(map(decoder.decode, payloads))
 
 
-def merge_revisions(records: Iterable[SampleRecord], withdrawals: Sequence[Withdrawal]) -> list[SampleRecord]:
+def merge_revisions(
+    records: Iterable[SampleRecord], invalidated_ranges: Sequence[InvalidatedWindowRange]
+) -> list[SampleRecord]:
     """Return one record for each attempt and window, with its final rows in the order of their offsets."""
     parts: dict[tuple[int, int], dict[bool, SampleRecord]] = {}
     for record in sorted(records, key=lambda record: record.revision):
         if not (
-            withdrawals
-            and any(w.contains_window(record.attempt, record.completed_steps) for w in withdrawals)
+            invalidated_ranges
+            and any(w.contains_window(record.attempt, record.completed_steps) for w in invalidated_ranges)
         ):
             parts.setdefault((record.window, record.attempt), {})[record.is_substitution] = record
     merged = (
@@ -172,13 +174,13 @@ def write_previous_run_id(run_directory: Path, previous_run_id: bytes) -> None:
         path.touch()
 
 
-def write_withdrawal(run_directory: Path, withdrawal: Withdrawal) -> None:
-    (run_directory / "withdrawal-{}-{}-{}".format(*msgspec.structs.astuple(withdrawal))).touch()
+def write_invalidated_range(run_directory: Path, invalidated_range: InvalidatedWindowRange) -> None:
+    (run_directory / "withdrawal-{}-{}-{}".format(*msgspec.structs.astuple(invalidated_range))).touch()
 
 
-def read_withdrawals(run_directory: Path) -> list[Withdrawal]:
+def read_invalidated_ranges(run_directory: Path) -> list[InvalidatedWindowRange]:
     matches = (re.fullmatch(r"withdrawal-(\d+)-(\d+)-(\d+)", path.name) for path in run_directory.iterdir())
-    return [Withdrawal(*map(int, match.groups())) for match in matches if match]
+    return [InvalidatedWindowRange(*map(int, match.groups())) for match in matches if match]
 
 
 def find_other_served_run(records_directory: Path, run_id: bytes) -> str | None:

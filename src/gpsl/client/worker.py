@@ -47,15 +47,15 @@ from gpsl.client.records import (
     RecordWriter,
     SampleRecord,
     restore_run_directory,
+    write_invalidated_range,
     write_previous_run_id,
-    write_withdrawal,
 )
 from gpsl.client.upload_records import PROGRESS_FILE_PREFIX, ProgressRecord, UploadRecord
 from gpsl.client.validation.split_store import SplitStore
 from gpsl.client.validation.validation_pass import ValidationPass
 from gpsl.data.pixel_digests import ImageSize
 from gpsl.errors import DataError
-from gpsl.ledger.commands import Allocation, Withdrawal
+from gpsl.ledger.commands import Allocation, InvalidatedWindowRange
 from gpsl.ledger.layout import RowType
 from gpsl.model.loading import convert_task_errors
 from gpsl.model.task import ClientContext
@@ -131,10 +131,10 @@ class ClientWorker:
     def check_allocation(self, allocation: Allocation) -> None:
         self._epochs.check_allocation(allocation)
 
-    def record_withdrawal(self, withdrawal: Withdrawal) -> None:
+    def record_invalidated_range(self, invalidated_range: InvalidatedWindowRange) -> None:
         self._restore_records()
-        write_withdrawal(self._run_directory, withdrawal)
-        self._splits.trained_images.handle_withdrawal()
+        write_invalidated_range(self._run_directory, invalidated_range)
+        self._splits.trained_images.handle_invalidated_range()
 
     def _restore_records(self) -> None:
         if not os.access(self._chain_path, os.F_OK):

@@ -72,13 +72,13 @@ def load_bundle(directory: Path, role: Role) -> Bundle:
         if not path.is_file():
             raise ConfigurationError(f"the bundle {directory} is incomplete: {path.name} is missing")
     if contents.expires_at <= datetime.now(UTC):
-        remedy = (
+        error_hint = (
             "the operator renews it with `gpsl clients renew`"
             if role == "client"
             else "`gpsl reissue --state-dir DIR` on a replica's host is the first step to new bundles"
         )
         raise ConfigurationError(
-            f"the certificate in {directory} expired on {contents.expires_at:%Y-%m-%d}; {remedy}"
+            f"the certificate in {directory} expired on {contents.expires_at:%Y-%m-%d}; {error_hint}"
         )
     fields: dict[str, Any] = msgspec.structs.asdict(contents) | {"replicas": contents.get_replicas()}
     return Bundle(**fields, credentials=credentials)

@@ -9,21 +9,21 @@ from gpsl.ledger.commands import Allocation, Departure
 from gpsl.ledger.epoch_loss import EpochLoss
 from gpsl.sampling.draws import Array
 from gpsl.sampling.permutation import compute_head_ranks
-from gpsl.sampling.schedule import EpochCounts, EpochSchedule
+from gpsl.sampling.sampler import EpochCounts, EpochSampler
 
 
 class Epoch(msgspec.Struct):
     index: int
     allocations: list[Allocation | None] = msgspec.field(name="shares")
-    schedule: EpochSchedule
-    holdings: Array
-    """`RunState.holdings` when the epoch began, or else `Departure.last_known_count`, indexed by client."""
+    sampler: EpochSampler = msgspec.field(name="schedule")
+    max_sample_counts: Array = msgspec.field(name="holdings")
+    """By client, `RunState.max_sample_counts` at the epoch's start, or else `Departure.last_known_count`."""
     unknown_clients: set[int]
     """The absent clients that had neither."""
     returned_clients: set[int] = set()
     """The returned clients that no committed window includes yet, or that early stopping still lacks."""
     discarded_counts: dict[int, int] = {}
-    """By client, the samples of discarded sealed windows. `schedule` counts them as unreadable."""
+    """By client, the samples of discarded sealed windows. `sampler` counts them as unreadable."""
     guarded_missed_counts: dict[int, int] = {}
     """By client, the samples that stay dropped after a return from an absence that the drop guard counted."""
     is_tail_discarded: bool = False
@@ -35,7 +35,7 @@ class Epoch(msgspec.Struct):
         index: int,
         allocations: list[Allocation | None],
         seed: int,
-        holdings: Mapping[int, int],
+        max_sample_counts: Mapping[int, int],
         departures: Mapping[int, Departure],
     ) -> "Epoch":
         sample_counts: Array = np.array([a.sample_count if a else 0 for a in allocations], np.int64)
@@ -43,11 +43,11 @@ class Epoch(msgspec.Struct):
         known_counts = {
             c: d.last_known_count for c, d in departures.items() if d.last_known_count is not None
         }
-        known_counts.update(holdings)
+        known_counts.update(max_sample_counts)
         return cls(
             index,
             allocations,
-            EpochSchedule.from_counts(sample_counts, head_counts, seed, index),
+            EpochSampler.from_counts(sample_counts, head_counts, seed, index),
             np.array([known_counts.get(client, 0) for client in range(len(allocations))], np.int64),
             set(departures.keys() - known_counts.keys()),
         )
@@ -56,31 +56,33 @@ class Epoch(msgspec.Struct):
         return self.allocations[client] if client < len(self.allocations) else None
 
     def count_unreadable_samples(self) -> Array:
-        counts: Array = self.schedule.unreadable_counts.copy()
+        counts: Array = self.sampler.unreadable_counts.copy()
         for client, count in self.discarded_counts.items():
             counts[client] -= count
         return counts
 
-    def add_absent_member(self, client: int, allocation: Allocation, offsets: Array, holdings: int) -> None:
+    def add_absent_member(
+        self, client: int, allocation: Allocation, offsets: Array, max_sample_counts: int
+    ) -> None:
         assert self.allocations[client] is None and not allocation.head_count
         self.allocations = [allocation if c == client else other for c, other in enumerate(self.allocations)]
-        self.holdings[client] = holdings
+        self.max_sample_counts[client] = max_sample_counts
         self.unknown_clients.discard(client)
-        self.schedule.add_absent_client(client, allocation.sample_count, offsets)
+        self.sampler.add_absent_client(client, allocation.sample_count, offsets)
 
     def count_samples(self) -> EpochCounts:
         """Count against the holdings, so the samples that the epoch opened without are dropped too."""
-        counts = self.schedule.count_samples()
+        counts = self.sampler.count_samples()
         return EpochCounts(
-            self.holdings,
+            self.max_sample_counts,
             counts.used,
-            counts.dropped + self.holdings - counts.total,
+            counts.dropped + self.max_sample_counts - counts.total,
             self.count_unreadable_samples(),
         )
 
     def measure_loss(self) -> EpochLoss:
         dropped = self.count_samples().dropped
-        return EpochLoss.from_counts(self.index, self.holdings, dropped, len(self.unknown_clients))
+        return EpochLoss.from_counts(self.index, self.max_sample_counts, dropped, len(self.unknown_clients))
 
 
 def resolve_head_ranks(allocation: Allocation, seed: int, client: int) -> tuple[int, ...]:

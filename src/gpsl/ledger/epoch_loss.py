@@ -19,13 +19,17 @@ class EpochLoss(msgspec.Struct, frozen=True):
 
     @classmethod
     def from_counts(
-        cls, epoch: int, holdings: NDArray[np.int64], dropped: NDArray[np.int64], unknown_client_count: int
+        cls,
+        epoch: int,
+        max_sample_counts: NDArray[np.int64],
+        dropped: NDArray[np.int64],
+        unknown_client_count: int,
     ) -> Self:
-        """`holdings` and `dropped` are indexed by client."""
-        deciles = assign_size_deciles(holdings)
+        """`max_sample_counts` and `dropped` are indexed by client."""
+        deciles = assign_size_deciles(max_sample_counts)
         registered_sums, dropped_sums = (
             [int(counts[deciles == decile].sum()) for decile in range(DECILE_COUNT)]
-            for counts in (holdings, dropped)
+            for counts in (max_sample_counts, dropped)
         )
         return cls(epoch, registered_sums, dropped_sums, unknown_client_count)
 

@@ -12,9 +12,10 @@ from gpsl.ledger.early_stopping import EarlyStopping
 from gpsl.ledger.epoch import Epoch
 from gpsl.ledger.epoch_loss import EpochLoss
 from gpsl.ledger.layout import Layout
+from gpsl.sampling.deferral import is_within_deferral_limits
 from gpsl.sampling.draws import SLOT_DTYPE
 from gpsl.sampling.permutation import INDEX_DTYPE
-from gpsl.sampling.schedule import EpochCounts, Selection, rank_occurrences
+from gpsl.sampling.sampler import Cursor, EpochCounts, Selection, rank_occurrences
 from gpsl.schedule.windows import PlannedWindow
 from gpsl.settings import RateChange, RunSettings, WindowSchedule
 
@@ -48,7 +49,7 @@ class RunState(msgspec.Struct):
     predecessor: commands.AbandonedRun | None = None
     initialization: commands.InitializeRun | None = None
     epoch: Epoch | None = None
-    opening: commands.OpenEpoch | None = None
+    pending_epoch: commands.OpenEpoch | None = msgspec.field(default=None, name="opening")
     """The next epoch, while its boundary step has not committed."""
     provisional_epoch_index: int | None = None
     """An epoch that opened after the run's last one. A continued run reopens it before its draws."""
@@ -56,7 +57,9 @@ class RunState(msgspec.Struct):
     """The clients that are departed now."""
     deferrals: dict[int, int] = {}
     """For each client that is deferred now, the steps that had committed before."""
-    withdrawals: dict[int, list[commands.Withdrawal]] = {}
+    invalidated_ranges: dict[int, list[commands.InvalidatedWindowRange]] = msgspec.field(
+        default_factory=dict, name="withdrawals"
+    )
     """By client. One that is restored from a backup needs them all again."""
     step_count: int = 0
     window_count: int = 0
@@ -74,12 +77,12 @@ class RunState(msgspec.Struct):
     """The last recorded one."""
     activities: dict[int, commands.ClientActivity] = {}
     timers: commands.RecordTimers = msgspec.field(default_factory=commands.RecordTimers)
-    holdings: dict[int, int] = {}
+    max_sample_counts: dict[int, int] = msgspec.field(default_factory=dict, name="holdings")
     """The largest sample count that each client has reported in this run."""
-    earlier_holdings: dict[int, int] = {}
+    earlier_max_sample_counts: dict[int, int] = msgspec.field(default_factory=dict, name="earlier_holdings")
     """Each client's holdings in the last earlier run that has any. This run's Task may load other data."""
     closed_epoch_losses: list[EpochLoss] = []
-    accepted_shortfalls: dict[int, int] = {}
+    accepted_missing_counts: dict[int, int] = msgspec.field(default_factory=dict, name="accepted_shortfalls")
     accepted_unreadable_counts: dict[int, int] = {}
     accepted_input_clients: set[int] = set()
     total_steps: int = 0
@@ -218,9 +221,11 @@ class RunState(msgspec.Struct):
 
     def estimate_pool_size(self) -> int:
         """Count the samples of a later epoch. A client that has not reported yet counts as an average one."""
-        pool_size = sum(self.holdings.values())
-        if self.publication and self.holdings and not self.initialization:
-            pool_size = max(pool_size, pool_size * self.publication.client_count // len(self.holdings))
+        pool_size = sum(self.max_sample_counts.values())
+        if self.publication and self.max_sample_counts and not self.initialization:
+            pool_size = max(
+                pool_size, pool_size * self.publication.client_count // len(self.max_sample_counts)
+            )
         return max(pool_size, 1)
 
     def get_inventory(self, client: int, epoch: int) -> commands.RecordedInventory | None:
@@ -241,13 +246,19 @@ class RunState(msgspec.Struct):
         inventory = self.get_inventory(client, epoch)
         return tuple(rank for _, rank in inventory.head_candidates) if inventory else ()
 
+    def find_required_clients(self, end: Cursor) -> set[int]:
+        """Return the absent clients without which the rows before `end` may not commit."""
+        assert self.epoch
+        sampler = self.epoch.sampler
+        return {client for client in self.deferrals if not is_within_deferral_limits(sampler, client, end)}
+
     def list_initial_blobs(self) -> tuple[bytes, ...]:
         """Return the blobs that a run releases at initialization, unless a successor may need them."""
         return (self.initial_weights_digest,) if self.initial_weights_digest else ()
 
     def is_present(self, client: int) -> bool:
         """A departed client is present again once the pending epoch counts on it."""
-        allocations = self.opening.allocations if self.opening else []
+        allocations = self.pending_epoch.allocations if self.pending_epoch else []
         return client not in self.departures or (
             client < len(allocations) and allocations[client] is not None
         )
@@ -255,21 +266,21 @@ class RunState(msgspec.Struct):
     def get_passed_positions(self, client: int) -> commands.PositionRange | None:
         """Return those of the current epoch whose slots have committed, or None if `client` is no member."""
         if self.epoch and (allocation := self.epoch.get_allocation(client)):
-            return commands.PositionRange(allocation, 0, int(self.epoch.schedule.positions[client]))
+            return commands.PositionRange(allocation, 0, int(self.epoch.sampler.positions[client]))
         return None
 
     def get_remaining_samples(self) -> int:
-        return int(self.epoch.schedule.get_remaining_counts().sum()) if self.epoch else 0
+        return int(self.epoch.sampler.get_remaining_counts().sum()) if self.epoch else 0
 
     def get_pool_size(self) -> int:
         """Count the epoch's samples, used or not, that belong to present clients and are not unreadable."""
         if self.epoch is None:
             return 0
-        schedule = self.epoch.schedule
+        sampler = self.epoch.sampler
         discarded_count = sum(
-            n for client, n in self.epoch.discarded_counts.items() if schedule.is_active[client]
+            n for client, n in self.epoch.discarded_counts.items() if sampler.is_active[client]
         )
-        return int(schedule.get_usable_counts()[schedule.is_active].sum()) + discarded_count
+        return int(sampler.get_usable_counts()[sampler.is_active].sum()) + discarded_count
 
     def get_unreadable_counts(self) -> dict[int, int]:
         """Return the clients with unreadable samples in the current epoch, and their counts."""
@@ -315,32 +326,32 @@ class RunState(msgspec.Struct):
         """Return the epoch's next rows, by the rules of `commit` or else of the first planned window."""
         assert self.epoch
         if commit:
-            return self.epoch.schedule.select_samples(
+            return self.epoch.sampler.select_samples(
                 row_count, None, commit.max_substitute_rounds, commit.skips_void_slots
             )
-        return self.epoch.schedule.select_samples(
+        return self.epoch.sampler.select_samples(
             row_count, skips_void_slots=not self.planned_windows[0].trains_client
         )
 
     def select_boundary_samples(self, commit: commands.CommitWindow | None = None) -> Selection:
         """Return the current epoch's tail followed by the pending epoch's head."""
-        assert self.epoch and self.opening
+        assert self.epoch and self.pending_epoch
         tail = self.select_next_samples(self.get_remaining_samples(), commit)
         assert tail, "an epoch opens only after the previous tail is drawn"
-        head = np.frombuffer(self.opening.head_slots, SLOT_DTYPE)
+        head = np.frombuffer(self.pending_epoch.head_slots, SLOT_DTYPE)
         positions = np.concatenate([tail.positions, rank_occurrences(head).astype(INDEX_DTYPE)])
         return Selection(np.concatenate([tail.clients, head]), positions, tail.end)
 
     def select_sealed_samples(self) -> list[Selection]:
         """Return the rows of each sealed window, as far as the epoch has them."""
-        if self.opening:
+        if self.pending_epoch:
             return [self.select_boundary_samples() for _ in self.sealed_windows]
         assert self.epoch
-        schedule, cursor, selections = self.epoch.schedule, None, []
+        sampler, cursor, selections = self.epoch.sampler, None, []
         for seal in self.sealed_windows:
             row_count = seal.step_count * self.settings.training.batch_size
-            has_rows = schedule.get_remaining_counts(cursor).sum() >= row_count
-            if not (has_rows and (selection := schedule.select_samples(row_count, cursor))):
+            has_rows = sampler.get_remaining_counts(cursor).sum() >= row_count
+            if not (has_rows and (selection := sampler.select_samples(row_count, cursor))):
                 break
             selections.append(selection)
             cursor = selection.end
@@ -371,7 +382,7 @@ class RunState(msgspec.Struct):
         """Return the current epoch's rows up to the end of step `planned_steps`, or 0 for step 0."""
         assert self.epoch
         row_count = (planned_steps - self.step_count) * self.settings.training.batch_size
-        return planned_steps and int(self.epoch.schedule.used_counts.sum()) + row_count
+        return planned_steps and int(self.epoch.sampler.used_counts.sum()) + row_count
 
 
 def digest_samples(selection: Selection) -> bytes:

@@ -129,7 +129,7 @@ class ClusterState(msgspec.Struct):
         )
         if previous is None:
             return Effects()
-        run.earlier_holdings = previous.earlier_holdings | previous.holdings
+        run.earlier_max_sample_counts = previous.earlier_max_sample_counts | previous.max_sample_counts
         run.split_summaries = dict(previous.split_summaries)
         if predecessor is None:
             # Earlier releases counted a run that had lost its pool as finished.
@@ -145,7 +145,7 @@ class ClusterState(msgspec.Struct):
             and not previous.is_finished
         )
         self.past_runs.append(msgspec.structs.replace(summarize_run(previous), abandonment=predecessor.run))
-        run.predecessor, run.holdings = predecessor.run, dict(predecessor.holdings)
+        run.predecessor, run.max_sample_counts = predecessor.run, dict(predecessor.max_sample_counts)
         run.learning_rate_factor = predecessor.learning_rate_factor
         for inherited_command in predecessor.membership:
             apply_run_command(run, inherited_command, b"")

@@ -14,7 +14,7 @@ from numpy.typing import ArrayLike
 
 from gpsl.planning.blocked_periods import BlockedPeriods, find_stall
 from gpsl.sampling.deferral import MAX_DEFERRAL_FRACTION, MAX_TOTAL_FRACTION
-from gpsl.sampling.schedule import MAX_RETURN_FRACTION
+from gpsl.sampling.sampler import MAX_RETURN_FRACTION
 from gpsl.schedule.windows import WindowPlan
 from gpsl.simulation.population import build_population
 from gpsl.simulation.stalls import build_link_profiles

@@ -16,7 +16,7 @@ import msgspec
 
 from gpsl.errors import ConfigurationError, GpslError
 from gpsl.ledger.metric_goal import MetricGoal
-from gpsl.planning.rehearsal import Rehearsal
+from gpsl.planning.local_run import LocalRunResult
 
 Settings = dict[str, Any]
 """Keys of the `[training]` table."""
@@ -62,25 +62,25 @@ def parse_metric_goal(text: str) -> MetricGoal:
 
 def search_candidates(
     candidates: Sequence[Candidate],
-    submit_rehearsal: Callable[[Settings, int], Future[Rehearsal]],
+    submit_local_run: Callable[[Settings, int], Future[LocalRunResult]],
     seeds: Sequence[int],
     goals: Sequence[MetricGoal],
     tolerance: float,
     job_count: int,
 ) -> Iterator[Verdict]:
     """Yield a verdict for each of `candidates`, until one passes. The first of `seeds` screens."""
-    exact = [submit_rehearsal(EXACT_SETTINGS, seed) for seed in seeds]
-    screenings: list[Future[Rehearsal]] = []
+    exact = [submit_local_run(EXACT_SETTINGS, seed) for seed in seeds]
+    screenings: list[Future[LocalRunResult]] = []
     for index, candidate in enumerate(candidates):
         for later in candidates[len(screenings) : index + job_count]:
-            screenings.append(submit_rehearsal(later.settings, seeds[0]))
+            screenings.append(submit_local_run(later.settings, seeds[0]))
         goals = _select_goals(exact[0].result().metrics, goals)
-        verdict = _judge_candidate(
+        verdict = _evaluate_candidate(
             candidate, [screenings[index]], exact[:1], goals, SCREENING_FACTOR * tolerance
         )
         if verdict.has_passed:
-            futures = [submit_rehearsal(candidate.settings, seed) for seed in seeds[1:]]
-            verdict = _judge_candidate(candidate, futures, exact[1:], goals, tolerance)
+            futures = [submit_local_run(candidate.settings, seed) for seed in seeds[1:]]
+            verdict = _evaluate_candidate(candidate, futures, exact[1:], goals, tolerance)
         yield verdict
         if verdict.has_passed:
             return
@@ -102,10 +102,10 @@ def _select_goals(metrics: dict[str, float], goals: Sequence[MetricGoal]) -> lis
     return list(goals) or defaults or [MetricGoal("loss", True)]
 
 
-def _judge_candidate(
+def _evaluate_candidate(
     candidate: Candidate,
-    futures: list[Future[Rehearsal]],
-    exact_futures: list[Future[Rehearsal]],
+    futures: list[Future[LocalRunResult]],
+    exact_futures: list[Future[LocalRunResult]],
     goals: Sequence[MetricGoal],
     tolerance: float,
 ) -> Verdict:

@@ -18,8 +18,8 @@ from gpsl.planning.candidates import (
     list_candidates,
 )
 from gpsl.planning.costs import CostRequest, Measurement, measure_costs, open_dataset
+from gpsl.planning.local_run import LocalRunResult, limit_threads, train_local_run
 from gpsl.planning.pooled_data import PooledData
-from gpsl.planning.rehearsal import Rehearsal, limit_threads, rehearse_run
 from gpsl.planning.search import (
     AUTOMATIC_SETTINGS,
     EXACT_SETTINGS,
@@ -33,7 +33,7 @@ from gpsl.simulation.synthetic import SyntheticTask
 from gpsl.simulation.workload import Workload
 
 
-class RehearsalRequest(msgspec.Struct, frozen=True):
+class LocalRunRequest(msgspec.Struct, frozen=True):
     workload: Workload
     data_directories: list[str]
     device: str
@@ -41,15 +41,15 @@ class RehearsalRequest(msgspec.Struct, frozen=True):
 
 class TuneCost(msgspec.Struct, frozen=True):
     measurement: Measurement
-    rehearsal_s: float
+    local_run_s: float
     """The expected time of one exact rehearsal on this machine."""
     sample_count: int
     """Of the rehearsal data."""
 
 
-def run_rehearsal(request: RehearsalRequest, report_progress: Callable[[float], None]) -> Rehearsal:
+def execute_local_run(request: LocalRunRequest, report_progress: Callable[[float], None]) -> LocalRunResult:
     directories = list(map(Path, request.data_directories))
-    return rehearse_run(request.workload, directories, select_device(request.device), report_progress)
+    return train_local_run(request.workload, directories, select_device(request.device), report_progress)
 
 
 def measure_tune_cost(request: CostRequest) -> TuneCost:
@@ -70,8 +70,8 @@ def measure_tune_cost(request: CostRequest) -> TuneCost:
     local, workload = measurement, limit_threads(request.workload)
     if measurement.thread_count != workload.training.trainer_threads:
         local = measure_costs(msgspec.structs.replace(request, workload=workload), engine, loader)
-    rehearsal_s = length.total_steps * (local.local_step_s + local.costs.window_s + client_s)
-    return TuneCost(measurement, rehearsal_s, sample_count)
+    local_run_s = length.total_steps * (local.local_step_s + local.costs.window_s + client_s)
+    return TuneCost(measurement, local_run_s, sample_count)
 
 
 def has_delays(workload: Workload) -> bool:
@@ -98,36 +98,36 @@ def tune_schedule(
         yield exact_verdict
         return
     seeds = range(workload.training.seed, workload.training.seed + 1 + seed_count)
-    futures: dict[str, Future[Rehearsal]] = {}
+    futures: dict[str, Future[LocalRunResult]] = {}
 
-    def submit_rehearsal(settings: Settings, seed: int) -> Future[Rehearsal]:
+    def submit_local_run(settings: Settings, seed: int) -> Future[LocalRunResult]:
         if (key := repr((settings, seed))) not in futures:
             rehearsed = apply_settings(workload, settings, seed)
             futures[key] = pool.submit_call(
-                run_rehearsal, RehearsalRequest(rehearsed, request.data_directories, request.device)
+                execute_local_run, LocalRunRequest(rehearsed, request.data_directories, request.device)
             )
         return futures[key]
 
     no_trial_settings = AUTOMATIC_SETTINGS | {"trial": False}
     automatic_settings = AUTOMATIC_SETTINGS if workload.training.trial else no_trial_settings
-    automatic = submit_rehearsal(automatic_settings, seeds[0])
+    automatic = submit_local_run(automatic_settings, seeds[0])
     for seed in seeds:
-        submit_rehearsal(EXACT_SETTINGS, seed)
+        submit_local_run(EXACT_SETTINGS, seed)
     candidates = list_candidates(workload, measurement, exact.train_s)
     for candidate in candidates[: max(0, job_count - len(futures))]:
-        submit_rehearsal(candidate.settings, seeds[0])
+        submit_local_run(candidate.settings, seeds[0])
     with contextlib.suppress(GpslError):  # The automatic schedule's time is known only after a rehearsal.
-        rehearsal = automatic.result()
+        local_run = automatic.result()
         no_trial = build_candidate(workload, no_trial_settings, measurement)
         automatic_s = no_trial.train_s  # Every candidate's time covers all planned steps.
-        if sum(window.step_count for window in rehearsal.windows) == workload.length.total_steps:
-            automatic_s = estimate_train_s(workload, rehearsal.abandoned_windows + rehearsal.windows, costs)
+        if sum(window.step_count for window in local_run.windows) == workload.length.total_steps:
+            automatic_s = estimate_train_s(workload, local_run.abandoned_windows + local_run.windows, costs)
         candidates.append(Candidate(automatic_settings, automatic_s))
         if workload.training.trial and no_trial.train_s != automatic_s:
             candidates.append(no_trial)
     candidates = [candidate for candidate in candidates if candidate.train_s * MIN_SPEEDUP < exact.train_s]
     candidates.sort(key=lambda candidate: candidate.train_s)
-    for verdict in search_candidates(candidates, submit_rehearsal, seeds, goals, tolerance, job_count):
+    for verdict in search_candidates(candidates, submit_local_run, seeds, goals, tolerance, job_count):
         yield verdict
         if verdict.has_passed:
             return

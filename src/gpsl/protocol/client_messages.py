@@ -12,7 +12,7 @@ import msgspec
 from msgspec import Meta
 
 from gpsl.consensus.replica_set import ReplicaSet
-from gpsl.ledger.commands import Allocation, PositionRange, Withdrawal
+from gpsl.ledger.commands import Allocation, InvalidatedWindowRange, PositionRange
 from gpsl.ledger.layout import Layout
 from gpsl.protocol.chain_messages import ChainProof, HistoryRequest
 from gpsl.protocol.fixed_point import GradientFormat
@@ -532,7 +532,7 @@ class ReturnOffer(Message, tag="ReturnOffer"):
 class RowsWithdrawn(Message, tag="RowsWithdrawn"):
     """The last time that the client left. Sent before each `ReturnOffer`, and in each new session."""
 
-    withdrawal: Withdrawal
+    invalidated_range: InvalidatedWindowRange = msgspec.field(name="withdrawal")
 
 
 class Departed(Message, tag="Departed"):

@@ -89,7 +89,7 @@ class GuardedLoss(msgspec.Struct):
     """What the drop guard holds, by client name."""
 
     absent_clients: list[str] = []
-    shortfalls: dict[str, int] = {}
+    missing_sample_counts: dict[str, int] = msgspec.field(default_factory=dict, name="shortfalls")
     """By how many samples each list is shorter than the client's holdings."""
     unreadable_clients: list[str] = []
     sealed_attempt: int = 0

@@ -6,19 +6,21 @@ import msgspec
 
 SkipCause = Literal["overlap", "equal_inputs", "history", "repeated_inputs", "random_inputs", "slow_inputs"]
 
-REMEDY = (
+ERROR_HINT = (
     "give both datasets sample_ids that differ between samples, or set is_held_out = True on a validation "
     "dataset whose source was never used for training"
 )
 SKIP_REASONS: dict[SkipCause, str] = {
     "overlap": "they have the id, the index or the group of a training sample; remove them, or, if they are "
     "other samples, make the sample_ids and sample_groups of the two datasets differ",
-    "equal_inputs": f"they have no ids, and the input of a training sample; if by coincidence, {REMEDY}",
+    "equal_inputs": f"they have no ids, and the input of a training sample; if by coincidence, {ERROR_HINT}",
     "history": "an earlier epoch or run may have trained on them; restore the datasets, or, to fine-tune on "
     "other data, start a run with is_held_out = True on the validation dataset",
-    "repeated_inputs": f"they have no ids, and different samples have equal inputs; {REMEDY}",
-    "random_inputs": f"they have random inputs and no ids, so they cannot be compared; {REMEDY}",
-    "slow_inputs": f"they have no ids, and load too slowly to compare within departure_timeout_s; {REMEDY}",
+    "repeated_inputs": f"they have no ids, and different samples have equal inputs; {ERROR_HINT}",
+    "random_inputs": f"they have random inputs and no ids, so they cannot be compared; {ERROR_HINT}",
+    "slow_inputs": (
+        f"they have no ids, and load too slowly to compare within departure_timeout_s; {ERROR_HINT}"
+    ),
 }
 
 

@@ -7,7 +7,7 @@ import numpy as np
 
 from gpsl.sampling.draws import MAX_CLIENTS, MAX_POOL_SAMPLES, SLOT_DTYPE, Array, draw_block, draw_head_slots
 from gpsl.sampling.permutation import INDEX_DTYPE, build_sample_order
-from gpsl.sampling.schedule import EpochSchedule, rank_occurrences
+from gpsl.sampling.sampler import EpochSampler, rank_occurrences
 
 
 class Batch(NamedTuple):
@@ -57,13 +57,13 @@ def iterate_batches(
             )
         if epoch == epochs:
             return
-        schedule = EpochSchedule.from_counts(counts, head_counts)
+        sampler = EpochSampler.from_counts(counts, head_counts)
         while True:
-            row_count = min(batch_size, int(schedule.get_remaining_counts().sum()))
-            while (selection := schedule.select_samples(row_count)) is None:
-                sequence = schedule.sequence
+            row_count = min(batch_size, int(sampler.get_remaining_counts().sum()))
+            while (selection := sampler.select_samples(row_count)) is None:
+                sequence = sampler.sequence
                 sequence.append_block(draw_block(sequence.undrawn_counts, seed, epoch, sequence.block_count))
-            schedule.commit_selection(selection)
+            sampler.commit_selection(selection)
             indices = orders[starts[selection.clients] + selection.positions]
             batch = Batch(selection.clients, indices, np.full(row_count, epoch))
             if row_count < batch_size:

@@ -6,23 +6,23 @@ many of them, which biases them.
 
 import numpy as np
 
-from gpsl.sampling import schedule as rules
+from gpsl.sampling import sampler as rules
 from gpsl.sampling.draws import Array
-from gpsl.sampling.schedule import EpochSchedule
+from gpsl.sampling.sampler import EpochSampler
 
 MARGIN_DEVIATIONS = 6.0
 """A client's slot count exceeds its mean by this many standard deviations about once in a million draws."""
 
 
-def can_return_after(schedule: EpochSchedule, row_count: int) -> Array:
+def can_return_after(sampler: EpochSampler, row_count: int) -> Array:
     """Return, for each client, whether it may also miss the next `row_count` rows and still be readmitted."""
-    is_eligible = schedule.used_counts.sum() >= schedule.planned_rows
-    pool_size = int(schedule.get_remaining_counts()[is_eligible].sum())
+    is_eligible = sampler.used_counts.sum() >= sampler.planned_rows
+    pool_size = int(sampler.get_remaining_counts()[is_eligible].sum())
     if pool_size <= row_count:
-        return np.zeros_like(schedule.is_active)
-    slot_counts = schedule.sample_counts - schedule.positions - schedule.skipped_counts
+        return np.zeros_like(sampler.is_active)
+    slot_counts = sampler.sample_counts - sampler.positions - sampler.skipped_counts
     means = slot_counts * row_count / pool_size
     margins = MARGIN_DEVIATIONS * np.sqrt((means + 1) * (1 + slot_counts / pool_size))
-    missed_counts = schedule.skipped_counts + np.minimum(means + margins, slot_counts)
+    missed_counts = sampler.skipped_counts + np.minimum(means + margins, slot_counts)
     is_within_limit: Array = missed_counts <= rules.MAX_RETURN_FRACTION * (pool_size - row_count)
     return is_within_limit

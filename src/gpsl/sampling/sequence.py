@@ -7,7 +7,7 @@ import numpy as np
 
 from gpsl.sampling.draws import MAX_CLIENTS, SLOT_DTYPE, Array
 
-VACANT_SLOT = MAX_CLIENTS
+UNASSIGNED_SLOT = MAX_CLIENTS
 """A hole whose client has returned, and has got the slot back at a later offset."""
 
 
@@ -48,16 +48,16 @@ class SlotSequence:
         self.drawn = self.drawn[slot_count:]
         self.consumed_count += slot_count
 
-    def remove_slots(self, client: int, slot_count: int, hole_offsets: Array) -> int:
+    def remove_slots(self, client: int, slot_count: int, substituted_row_offsets: Array) -> int:
         """Remove `client` from the first `slot_count` slots, and return how many it had.
 
-        Those at `hole_offsets` stay as `VACANT_SLOT`.
+        Those at `substituted_row_offsets` stay as `UNASSIGNED_SLOT`.
         """
         offsets = np.flatnonzero(self.drawn[:slot_count] == client)
-        assert slot_count <= len(self.drawn) and np.isin(hole_offsets, offsets).all()
+        assert slot_count <= len(self.drawn) and np.isin(substituted_row_offsets, offsets).all()
         slots = self.drawn.copy()
-        slots[hole_offsets] = VACANT_SLOT
-        self.drawn = np.delete(slots, np.setdiff1d(offsets, hole_offsets))
+        slots[substituted_row_offsets] = UNASSIGNED_SLOT
+        self.drawn = np.delete(slots, np.setdiff1d(offsets, substituted_row_offsets))
         return len(offsets)
 
     def reinsert_slots(self, client: int, offsets: Array) -> None:

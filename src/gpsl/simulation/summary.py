@@ -57,7 +57,7 @@ def summarize_ledger(
             case commands.DepartClients():
                 events += _describe_departures(command)
             case commands.DeferClients():
-                step = command.withdrawal.step
+                step = command.invalidated_range.step
                 events += [
                     {"event": "deferral", "client": client, "step": step} for client in command.clients
                 ]

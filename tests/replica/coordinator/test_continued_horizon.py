@@ -33,14 +33,14 @@ def test_horizon_omits_a_client_that_has_left_the_finished_run(is_revoked):
     run = RecordedRun([400, 400], batch_size=8, epochs=3, max_steps=4).commit_windows()
     run.state.leaving_clients = set() if is_revoked else {1}
     command = plan_continuation(run.state, ContinueRun(b"id", None, 1000, None), [1] if is_revoked else [])
-    assert command.total_steps == -(-(3 * 400 + run.state.epoch.schedule.used_counts[1]) // 8)
+    assert command.total_steps == -(-(3 * 400 + run.state.epoch.sampler.used_counts[1]) // 8)
 
 
 def test_horizon_uses_the_counts_of_a_pending_opening():
     run = RecordedRun([400, 20], batch_size=8, epochs=2)
     run.change_membership(DepartClients([Departure(1, "announced", 0, 20, may_return=True)]))
     run.append(PauseRun(0))
-    run.state.opening = OpenEpoch(1, [Allocation(1, count, bytes(32)) for count in (400, 1200)], b"")
+    run.state.pending_epoch = OpenEpoch(1, [Allocation(1, count, bytes(32)) for count in (400, 1200)], b"")
     assert plan_continuation(run.state, ContinueRun(b"id", 3)).total_steps == (400 + 2 * 1600) // 8
 
 

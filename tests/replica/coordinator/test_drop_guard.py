@@ -64,7 +64,7 @@ def test_list_that_shrinks_a_little_in_each_epoch_is_compared_with_its_largest_s
     assert check_opening(run.state, {0: 960}, []) is None
     run.sample_counts = [960]
     run.commit_windows(1)
-    assert check_opening(run.state, {0: 920}, []).shortfalls == {0: 80}
+    assert check_opening(run.state, {0: 920}, []).missing_sample_counts == {0: 80}
     run.append(commands.AcceptLoss({0: 80}, {}))
     assert check_opening(run.state, {0: 920}, []) is None
     assert check_opening(run.state, {0: 800}, [])

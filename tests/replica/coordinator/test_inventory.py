@@ -11,7 +11,7 @@ from gpsl.replica.coordinator.epoch.inventory import InventoryRound
 from gpsl.replica.coordinator.membership.sessions import Sessions
 from gpsl.sampling.draws import SLOT_DTYPE
 from gpsl.sampling.permutation import build_sample_order, find_head_ranks
-from gpsl.sampling.schedule import Selection
+from gpsl.sampling.sampler import Selection
 from gpsl.settings import RunSettings, TrainingSettings
 
 SAMPLE_COUNTS = [6, 6, 2]
@@ -28,16 +28,16 @@ def draw_head(seed, found, tail_indices):
         tail, unreadable = [] if client else tail_indices, [index for c, index in found if c == client]
         ranks = find_head_ranks(sample_count, seed, 0, client, tail, unreadable)
         inventory.add_inventory(client, Inventory(1, sample_count, b"", (*tail, *unreadable), None, ranks))
-    opening = inventory.build_opening(len(SAMPLE_COUNTS))
+    pending_epoch = inventory.build_opening(len(SAMPLE_COUNTS))
     orders = [
         iter(
             build_sample_order(
                 allocation.sample_count, seed, 0, client, allocation.head_count, allocation.excluded
             )
         )
-        for client, allocation in enumerate(opening.allocations)
+        for client, allocation in enumerate(pending_epoch.allocations)
     ]
-    return [(client, next(orders[client])) for client in np.frombuffer(opening.head_slots, SLOT_DTYPE)]
+    return [(client, next(orders[client])) for client in np.frombuffer(pending_epoch.head_slots, SLOT_DTYPE)]
 
 
 @pytest.mark.parametrize("tail_indices", [[0], []], ids=["tail in the new list", "tail removed"])

@@ -257,7 +257,7 @@ def test_trained_window_keeps_its_activations_if_the_arena_has_room(max_in_fligh
     leader.answer_forward(0)
     leader.advance_pipeline()
     leader.pipeline.handle_window_trained(trainer.WindowTrained(1, 0))
-    apply_run_command(leader.run, commands.DeferClients([0], commands.Withdrawal(0, 1, 1)), b"")
+    apply_run_command(leader.run, commands.DeferClients([0], commands.InvalidatedWindowRange(0, 1, 1)), b"")
     leader.pipeline.revise_windows()
     window = leader.pipeline.windows[0]
     assert (window.state, window.missing_clients, leader.pipeline.training_pass) == (
@@ -306,7 +306,7 @@ def test_departed_client_is_not_awaited_for_an_empty_request():
     departure = commands.Departure(0, "no_contact", 0, 0, True)
     for command, awaited_clients in [
         (commands.DropSamples(0, 0, [0], "", is_substituted=True), {0, 1}),
-        (commands.DepartClients([departure], commands.Withdrawal(0, 1, 1)), {1}),
+        (commands.DepartClients([departure], commands.InvalidatedWindowRange(0, 1, 1)), {1}),
     ]:
         apply_run_command(leader.run, command, b"")
         leader.pipeline.revise_windows()
@@ -335,7 +335,9 @@ def test_slow_revision_leaves_the_later_windows_to_the_next_attempt():
 
     pipeline._select_samples = select_slowly
     departure = commands.Departure(0, "operator", 0, STEP_COUNT, False)
-    apply_run_command(leader.run, commands.DepartClients([departure], commands.Withdrawal(0, 10, 1)), b"")
+    apply_run_command(
+        leader.run, commands.DepartClients([departure], commands.InvalidatedWindowRange(0, 10, 1)), b""
+    )
     pipeline.revise_windows()
     assert leader.advance_pipeline() == [0, 1, 2] and leader.now < 2 * MAX_REVISION_S
 

@@ -60,21 +60,21 @@ class FrozenRun:
         """Yield the epoch, the client and the index of each sample of each committed step."""
         run, clients = self.run, list(range(len(self.sample_counts)))
         while not run.is_finished:
-            if not run.epoch.schedule.sequence.is_fully_drawn:
+            if not run.epoch.sampler.sequence.is_fully_drawn:
                 propose_block(self)
             tail_count = min(run.get_remaining_samples(), self.batch_size)
             selection = run.select_next_samples(tail_count)
-            if tail_count < self.batch_size and not run.opening:
+            if tail_count < self.batch_size and not run.pending_epoch:
                 inventory = RecordedRound(self.recorder, 0, run, selection, clients, self, 0.0)
                 assert not (inventory.get_awaited_clients() or self.requests)
                 self.propose(inventory.build_opening(len(clients)))
                 continue
-            selection, samples = run.select_boundary_samples() if run.opening else selection, []
+            selection, samples = run.select_boundary_samples() if run.pending_epoch else selection, []
             for client, position in zip(
                 selection.clients.tolist(), selection.positions.tolist(), strict=True
             ):
                 is_head = len(samples) >= tail_count
-                a = (run.opening if is_head else run.epoch).allocations[client]
+                a = (run.pending_epoch if is_head else run.epoch).allocations[client]
                 order = build_sample_order(
                     a.sample_count, self.seed, a.epoch, client, a.head_count, a.excluded
                 )

@@ -172,7 +172,7 @@ class History:
                     for run in self.runs.values()
                 ) and (
                     any(isinstance(c, commands.AcceptLoss) for c in new_commands)
-                    or not (loss.shortfalls or loss.unreadable_clients)
+                    or not (loss.missing_sample_counts or loss.unreadable_clients)
                 )
             case api.AcceptInputs():
                 is_committed = commands.AcceptInputs(list(map(int, request.names))) in new_commands
@@ -220,7 +220,7 @@ class History:
                     run.continuation_count = self.run.continuation_count
                 if self.run:
                     self.run.check_end()
-                    run.earlier_holdings = self.run.get_known_counts()
+                    run.earlier_max_sample_counts = self.run.get_known_counts()
                     self._coverage["second runs"] += 1
                 self.runs[command.run_id] = run
                 self.requested_run_count += command.predecessor is None

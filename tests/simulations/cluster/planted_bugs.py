@@ -30,7 +30,7 @@ from gpsl.replica.gateway.store import blocks
 from gpsl.replica.gateway.windows import GatewayWindow
 from gpsl.replica.messages.gateway_messages import ChainExtended
 from gpsl.sampling import deferral
-from gpsl.sampling.schedule import EpochSchedule
+from gpsl.sampling.sampler import EpochSampler
 
 
 def assert_detection(run_seed, seed_count, violation, message):
@@ -126,14 +126,14 @@ def drop_samples_in_an_outage(monkeypatch):
 
 def append_returned_slots(monkeypatch):
     """A returning client's skipped slots go to the end of the sequence."""
-    readmit_client = EpochSchedule.readmit_client
+    readmit_client = EpochSampler.readmit_client
 
-    def readmit_at_end(self, client, offsets, planned_rows, planned_slots, hole_slots):
+    def readmit_at_end(self, client, offsets, planned_rows, planned_slots, substituted_slots):
         offsets, slot_count = offsets.copy(), len(self.sequence) - planned_slots
         offsets[:] = range(slot_count, slot_count + len(offsets))
-        readmit_client(self, client, offsets, planned_rows, planned_slots, hole_slots)
+        readmit_client(self, client, offsets, planned_rows, planned_slots, substituted_slots)
 
-    monkeypatch.setattr(EpochSchedule, "readmit_client", readmit_at_end)
+    monkeypatch.setattr(EpochSampler, "readmit_client", readmit_at_end)
 
 
 def ignore_timeouts_of_reentering_clients(monkeypatch):
@@ -187,7 +187,7 @@ def await_client_with_unreadable_samples(monkeypatch):
 
 def fill_holes_with_moved_samples(monkeypatch):
     """A gateway stores the row of a sample that an earlier window has used as a substitute."""
-    monkeypatch.setattr(GatewayWindow, "set_holes", lambda *_: None)
+    monkeypatch.setattr(GatewayWindow, "set_substituted_rows", lambda *_: None)
 
 
 def unseal_windows_after_their_key(monkeypatch):

@@ -13,8 +13,8 @@ class ChangingFaultInjector(ClusterFaultInjector):
         self._changer = ReplicaChanger(self._cluster, self, self._request_change)
         self._renew_client_bundles()
 
-    def heal(self):
-        super().heal()
+    def clear_faults(self):
+        super().clear_faults()
         self._cluster.wait_until(self._changer.is_finished, LIVENESS_TIMEOUT)
         self._simulation.coverage += self._cluster.checker.count_changes()
 

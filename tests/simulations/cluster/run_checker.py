@@ -46,10 +46,10 @@ class RunChecker:
         self.departures = {}
         self.ever_departed_clients = set()
         self.barred_clients = set()
-        self.earlier_holdings = {}
+        self.earlier_max_sample_counts = {}
         self.dropped_count = 0
         self.evaluated_step = None
-        self.epoch = self.opening = None
+        self.epoch = self.pending_epoch = None
         self._training = start.settings.training
         self._guard = GuardChecker(start.settings.cluster.max_drop_fraction)
         self.cluster_settings = start.settings.cluster
@@ -98,7 +98,7 @@ class RunChecker:
         )
 
     def get_known_counts(self):
-        return self.earlier_holdings | dict(self._guard.holdings)
+        return self.earlier_max_sample_counts | dict(self._guard.max_sample_counts)
 
     def get_limits(self):
         return self._training.epochs, self._training.max_steps
@@ -118,8 +118,8 @@ class RunChecker:
             command,
             commands.DepartClients | commands.DeferClients | commands.ReadmitClient | commands.DropSamples,
         ):
-            self._coverage["openings voided by a membership change"] += self.opening is not None
-            self.opening, self._has_membership_events = None, True
+            self._coverage["openings voided by a membership change"] += self.pending_epoch is not None
+            self.pending_epoch, self._has_membership_events = None, True
         match command:
             case commands.InitializeRun():
                 self.reference.awaits_verdict = command.pipeline.trial
@@ -135,7 +135,7 @@ class RunChecker:
             case commands.OpenEpoch():
                 self._check_opening(command)
             case commands.VoidOpening():
-                self.opening, self._has_membership_events = None, True
+                self.pending_epoch, self._has_membership_events = None, True
             case commands.DrawBlock():
                 require(
                     _decode_slots(command.slots) == self.epoch.blocks[command.block],
@@ -144,16 +144,16 @@ class RunChecker:
             case commands.CommitWindow():
                 self._check_window(command, entry)
             case commands.DepartClients():
-                self._check_departures(command.departures, command.withdrawal)
+                self._check_departures(command.departures, command.invalidated_range)
             case commands.DeferClients():
                 self._check_deferral(command)
             case commands.SkipBackward():
                 require(False, f"P1: windows {command.windows} lose their backward phase")
             case commands.DiscardSealedWindows():
-                if self.opening:
+                if self.pending_epoch:
                     self._coverage["discarded boundary steps"] += 1
                     self._discarded_tail_epoch = self.epoch.index
-                self.opening, self._has_membership_events = None, True
+                self.pending_epoch, self._has_membership_events = None, True
                 self._discard_samples(command.positions)
             case commands.AdmitClient():
                 self._check_admission(command)
@@ -176,7 +176,7 @@ class RunChecker:
                 ranks = {(command.epoch, rank) for bounds in command.ranges for rank in range(*bounds)}
                 self._replies.withdraw_samples(command.client, lambda *key: key in ranks)
             case commands.AcceptLoss():
-                self._guard.accepted_shortfalls |= command.shortfalls
+                self._guard.accepted_missing_counts |= command.missing_sample_counts
                 self._guard.accepted_unreadable_counts |= command.unreadable_counts
                 self._guard.missed_counts.clear()
             case commands.PauseRun():
@@ -287,7 +287,7 @@ class RunChecker:
         self.epoch, self._provisional_index = self.epoch.reopen_epoch(counts), None
         self._missing_counts, self._epoch_holdings = (
             self._count_missing_samples(),
-            self._guard.holdings.copy(),
+            self._guard.max_sample_counts.copy(),
         )
 
     def _check_members(self, command):
@@ -319,7 +319,7 @@ class RunChecker:
         )
         tail_count = self.epoch.count_remaining_samples() if self.epoch else 0
         require(tail_count < self._training.batch_size, f"epoch {command.epoch} opens before a full step")
-        self.opening = ReferenceEpoch(
+        self.pending_epoch = ReferenceEpoch(
             self._training.get_order_seed(),
             self.epoch.index + 1 if self.epoch else 0,
             {
@@ -329,12 +329,12 @@ class RunChecker:
             -tail_count % self._training.batch_size,
             {c: self.epoch.get_remaining_samples(c) for c in self.epoch.orders} if self.epoch else {},
         )
-        counts = self.opening.sample_counts
+        counts = self.pending_epoch.sample_counts
         self._guard.record_sample_counts(counts)
         if command.epoch < self._training.epochs:
             self._check_loss(counts, {c: d for c, d in self.departures.items() if c not in counts}, {})
-        self._first_sample_counts = self._first_sample_counts or self.opening.sample_counts
-        self._has_membership_events |= self.opening.sample_counts != self._first_sample_counts
+        self._first_sample_counts = self._first_sample_counts or self.pending_epoch.sample_counts
+        self._has_membership_events |= self.pending_epoch.sample_counts != self._first_sample_counts
         self._extended_total_steps = command.extended_total_steps
         if tail_count == 0:
             self._begin_epoch()
@@ -344,21 +344,23 @@ class RunChecker:
         if self.epoch:
             self._close_epoch()
             self._coverage["late joins"] += len(
-                self.opening.sample_counts.keys() - self.epoch.sample_counts.keys() - self.departures.keys()
+                self.pending_epoch.sample_counts.keys()
+                - self.epoch.sample_counts.keys()
+                - self.departures.keys()
             )
-        self.epoch, self.opening = self.opening, None
+        self.epoch, self.pending_epoch = self.pending_epoch, None
         self._missing_counts, self._epoch_holdings = (
             self._count_missing_samples(),
-            self._guard.holdings.copy(),
+            self._guard.max_sample_counts.copy(),
         )
         self._coverage["returns at an epoch"] += len(self.departures.keys() & self.epoch.sample_counts.keys())
         self.departures = {c: d for c, d in self.departures.items() if c not in self.epoch.sample_counts}
 
     def _count_missing_samples(self):
-        holdings = {c: d.last_known_count or 0 for c, d in self.departures.items()} | dict(
-            self._guard.holdings
+        max_sample_counts = {c: d.last_known_count or 0 for c, d in self.departures.items()} | dict(
+            self._guard.max_sample_counts
         )
-        return Counter(holdings) - Counter(self.epoch.sample_counts)
+        return Counter(max_sample_counts) - Counter(self.epoch.sample_counts)
 
     def _count_used_samples(self):
         """A reopened epoch may no longer list a sample of its head."""
@@ -399,11 +401,11 @@ class RunChecker:
         self._coverage["schedule changes"] += command.schedule is not None
         self._coverage["windows without a backward phase"] += not self.reference.trains_client
         remaining_count = self.epoch.count_remaining_samples()
-        if is_boundary := bool(self.opening):
+        if is_boundary := bool(self.pending_epoch):
             self._coverage["boundary steps"] += 1
             expected = self.epoch.take_samples(remaining_count, 0, not self.reference.trains_client)
-            expected += self.opening.take_samples(batch_size - remaining_count)
-            self.opening.chunks |= self.epoch.chunks
+            expected += self.pending_epoch.take_samples(batch_size - remaining_count)
+            self.pending_epoch.chunks |= self.epoch.chunks
         else:
             expected = self.epoch.take_samples(
                 self.reference.get_window_steps(remaining_count) * batch_size,
@@ -469,7 +471,7 @@ class RunChecker:
         self.link_entries.append(entry)
         self.link_steps.append(self.reference.step_count)
 
-    def _check_departures(self, departures, withdrawal):
+    def _check_departures(self, departures, invalidated_range):
         members = self.epoch.sample_counts if self.epoch else {}
         for departure in departures:
             client = departure.client
@@ -482,7 +484,7 @@ class RunChecker:
                     f"P4: {departure} drops {remaining_count} samples",
                 )
                 self._recorded_drops[client] += remaining_count
-                self._remove_client(client, withdrawal)
+                self._remove_client(client, invalidated_range)
                 self.epoch.departed_clients.add(client)
                 self.epoch.end_deferral(client)
             self.departures[client] = departure
@@ -493,15 +495,15 @@ class RunChecker:
                 self.barred_clients.add(client)
             if departure.sample_count is not None:
                 self._guard.record_sample_counts({client: departure.sample_count})
-            elif client not in self._guard.holdings:
+            elif client not in self._guard.max_sample_counts:
                 count = departure.last_known_count
                 self._coverage["departures with a last known count"] += count is not None
                 require(
-                    count == self.earlier_holdings.get(client),
+                    count == self.earlier_max_sample_counts.get(client),
                     f"P4: {departure} lacks the client's last known sample count",
                 )
         guarded_clients = {d.client for d in departures if d.reason in GUARDED_REASONS}
-        unknown_clients = guarded_clients - self._guard.holdings.keys()
+        unknown_clients = guarded_clients - self._guard.max_sample_counts.keys()
         is_last_epoch = self.epoch and self.epoch.index == self._training.epochs - 1
         require(is_last_epoch or not unknown_clients, f"drop guard: {unknown_clients} have no known size")
         if is_last_epoch:
@@ -523,7 +525,7 @@ class RunChecker:
                 self._count_used_samples(),
             )
         else:
-            counts = {c: n for c, n in self._guard.holdings.items() if c not in self.departures}
+            counts = {c: n for c, n in self._guard.max_sample_counts.items() if c not in self.departures}
             self._check_loss(counts, self.departures, {})
 
     def _check_loss(self, *loss):
@@ -545,8 +547,8 @@ class RunChecker:
             f"client {client} may not enter the epoch with {count} samples",
         )
         self._guard.record_sample_counts({client: count})
-        self._epoch_holdings[client] = self._guard.holdings[client]
-        self._missing_counts[client] = self._guard.holdings[client] - count
+        self._epoch_holdings[client] = self._guard.max_sample_counts[client]
+        self._missing_counts[client] = self._guard.max_sample_counts[client] - count
         self._recorded_drops[client] += count
         self.epoch.admit_client(
             client, count, struct.unpack(f"<{len(command.offsets) // 4}I", command.offsets)
@@ -612,9 +614,9 @@ class RunChecker:
             self._dropped_samples.add(sample)
             self._recorded_drops[client] += 1
 
-    def _remove_client(self, client, withdrawal):
+    def _remove_client(self, client, invalidated_range):
         if not self.epoch.is_absent(client):
-            self._withdrawals.append((client, withdrawal))
+            self._withdrawals.append((client, invalidated_range))
         self.epoch.remove_client(client, sum(self._list_planned_row_counts()))
 
     def _list_planned_row_counts(self):
@@ -624,7 +626,7 @@ class RunChecker:
     def _check_deferral(self, command):
         for client in command.clients:
             require(self.epoch.get_remaining_samples(client), f"client {client} is deferred without a sample")
-            self._remove_client(client, command.withdrawal)
+            self._remove_client(client, command.invalidated_range)
             self.epoch.defer_client(client, self.reference.step_count)
         absences = {c: commands.Departure(c, "no_contact", 0, 0, True) for c in self.epoch.deferral_steps}
         self._check_current_loss(absences)

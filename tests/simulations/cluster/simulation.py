@@ -16,7 +16,7 @@ from gpsl.protocol import operator_messages as api
 from gpsl.replica.coordinator import run_leader, validation_requests
 from gpsl.replica.coordinator.epoch import opener as epoch_opener
 from gpsl.replica.gateway import budget, pacing
-from gpsl.sampling import deferral, draws, returns, schedule
+from gpsl.sampling import deferral, draws, returns, sampler
 from gpsl.schedule.limits import choose_pipeline_settings
 from tests.simulations.cluster import model
 from tests.simulations.cluster.client import Client
@@ -60,7 +60,7 @@ class Simulation:
         self.coverage["windows committed before healing"] = self.coverage["entries: CommitWindow"]
 
         cluster.write_trace("healing")
-        self.faults.heal()
+        self.faults.clear_faults()
         self._wait_until(self._are_runs_finished)
         self._wait_until(self._is_result_delivered)
         cluster.wait_for_convergence()
@@ -126,7 +126,9 @@ class Simulation:
                 requests = [api.DropClients(names), api.AcceptLoss(api.GuardedLoss(names))]
                 self.operator.submit_request(self.cluster.random.choice(requests))
         elif leader.guarded_loss:
-            self.coverage["status replies with guarded shortfalls"] += bool(leader.guarded_loss.shortfalls)
+            self.coverage["status replies with guarded shortfalls"] += bool(
+                leader.guarded_loss.missing_sample_counts
+            )
             self.operator.submit_request(api.AcceptLoss(leader.guarded_loss))
         elif "max_input_ratio" in leader.blocked_reason:
             names = [client.name for client in self.clients if repr(client.name) in leader.blocked_reason]
@@ -235,7 +237,7 @@ def force_trials():
 def run_scenario(seed, scenario, injector_type, is_tracing=False):
     with (
         patch.object(draws, "BLOCK_SLOTS", scenario.block_slots),
-        patch.object(schedule, "MAX_RETURN_FRACTION", scenario.max_return_fraction),
+        patch.object(sampler, "MAX_RETURN_FRACTION", scenario.max_return_fraction),
         patch.object(deferral, "MAX_DEFERRAL_FRACTION", scenario.max_deferral_fraction),
         patch.object(deferral, "MAX_TOTAL_FRACTION", scenario.max_total_fraction),
         patch.object(returns, "MARGIN_DEVIATIONS", 0.0),  # Draws beyond the margin are then frequent.

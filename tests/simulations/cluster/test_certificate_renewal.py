@@ -35,7 +35,7 @@ class RenewalInjector:
             client = self._cluster.random.choice(self._simulation.clients)
             self._cluster.scheduler.schedule(self._cluster.random.random(), self._renew_certificate, client)
 
-    def heal(self):
+    def clear_faults(self):
         pass
 
     def _interrupt_backward_phase(self, _reply=None):

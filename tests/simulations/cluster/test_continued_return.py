@@ -15,7 +15,7 @@ class ContinuationInjector(NoFaultInjector):
         if getattr(commands.decode_record(payload).command, "window", None) == 0:
             self._scheduler.schedule(0.0, self._announce_departure, self._simulation.clients[0], 1000.0)
 
-    def heal(self):
+    def clear_faults(self):
         self._simulation.clients[0].start()
         self._scheduler.run_for(30.0)
         self._simulation.operator.submit_request(api.ContinueRun(request_id=b"0", learning_rate_factor=0.5))

@@ -22,7 +22,7 @@ class RosterInjector:
     def handle_proposal(self, payload):
         pass
 
-    def heal(self):
+    def clear_faults(self):
         simulation = self._simulation
         assert simulation.history.run.is_finished
         simulation.register_client(simulation.clients[3])

@@ -26,14 +26,14 @@ class ContinuationInjector(ClusterFaultInjector):
         super().__init__(simulation)
         self._is_active = False
 
-    def heal(self):
+    def clear_faults(self):
         self._simulation.operator.submit_request(api.ContinueRun(b"0", epochs=2))
         self._cluster.wait_until(lambda: self._simulation.history.run.continuation_count)
 
 
 def test_continuation_may_commit_while_a_confirmation_is_in_transit(monkeypatch):
     class DelayedConfirmationInjector(ContinuationInjector):
-        def heal(self):
+        def clear_faults(self):
             client, replica = self._simulation.clients[0], self._cluster.get_leader().process.application
             sessions, delayed_requests = replica.coordinator.leadership.run_leader.sessions, []
             with monkeypatch.context() as patch:
@@ -44,7 +44,7 @@ def test_continuation_may_commit_while_a_confirmation_is_in_transit(monkeypatch)
             gateway = replica.gateways[sessions.get_gateway(0)]
             gateway.commands.hold_for(30.0)
             sessions.send_request(*delayed_requests[0])
-            super().heal()
+            super().clear_faults()
             assert gateway.commands.is_held()
             assert self._scheduler.run_until(lambda: client.process is None, 31.0, interval=0.25)
 
@@ -70,10 +70,10 @@ def test_confirmation_without_an_entry_is_detected_after_a_continuation(monkeypa
 @pytest.mark.parametrize(("absence_s", "used_count"), [(1000.0, 28), (1.0, 32)])
 def test_announcement_to_a_finished_run_applies_to_its_continuation(absence_s, used_count):
     class FinishedDepartureInjector(ContinuationInjector):
-        def heal(self):
+        def clear_faults(self):
             self._announce_departure(self._simulation.clients[0], absence_s)
             self._scheduler.run_for(30.0)
-            super().heal()
+            super().clear_faults()
 
     settings = RunSettings(TrainingSettings(batch_size=4), ClusterSettings(departure_timeout_s=24.0))
     simulation = run_scenario(1, replace(SHORT_SCENARIO, runs=[settings]), FinishedDepartureInjector)

@@ -38,7 +38,7 @@ def run_with_outage(clients, duration_s):
                     cluster.scheduler.schedule(0.0, client.kill, True)
                     cluster.scheduler.schedule(duration_s, client.start)
 
-        def heal(self):
+        def clear_faults(self):
             pass
 
     training = TrainingSettings(batch_size=4, checkpoint_interval_steps=4, window_steps=1, **EARLY_STOPPING)

@@ -168,12 +168,16 @@ def test_each_session_repeats_all_withdrawals_of_its_client(monkeypatch):
     def leave_briefly(faults, clients):
         faults._announce_departure(clients[2], 0.1)
 
-    withdrawals = []
-    monkeypatch.setattr(HashWorker, "record_withdrawal", lambda _, withdrawal: withdrawals.append(withdrawal))
+    invalidated_ranges = []
+    monkeypatch.setattr(
+        HashWorker,
+        "record_withdrawal",
+        lambda _, invalidated_range: invalidated_ranges.append(invalidated_range),
+    )
     run_with_triggers(
         *[(match_command(commands.DrawBlock, epoch=epoch), leave_briefly) for epoch in (0, 2)], epochs=5
     )
-    assert len(set(withdrawals[-2:])) == 2
+    assert len(set(invalidated_ranges[-2:])) == 2
 
 
 def test_client_whose_dataset_was_empty_enters_when_its_data_is_back():

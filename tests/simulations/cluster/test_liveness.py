@@ -58,7 +58,7 @@ def run_with_fault(inject_fault, healing_time=0.0, seed=1, scenario=SCENARIO):
             ):
                 self._cluster.scheduler.schedule(0.0, self._inject_fault)
 
-        def heal(self):
+        def clear_faults(self):
             self._cluster.scheduler.run_for(healing_time)
 
         def _inject_fault(self):

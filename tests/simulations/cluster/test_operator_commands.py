@@ -33,7 +33,7 @@ def run_with_requests(
                 self._has_started = True
                 self._submit_next_request()
 
-        def heal(self):
+        def clear_faults(self):
             pass
 
         def _submit_next_request(self, _=None):

@@ -41,7 +41,7 @@ class WipedClientInjector:
                 self._cluster.scheduler.schedule(0.0, self._kill_client)
                 self._cluster.scheduler.schedule(0.5, self._client.start)
 
-    def heal(self):
+    def clear_faults(self):
         pass
 
     def _kill_client(self):

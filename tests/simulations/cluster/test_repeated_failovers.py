@@ -54,7 +54,7 @@ def test_only_an_outage_beyond_the_timeout_is_a_departure(
                 self.failed_at = self._cluster.scheduler.now
                 self._cluster.scheduler.schedule(0.0, self._fail_client)
 
-        def heal(self):
+        def clear_faults(self):
             pass
 
         def _fail_client(self):

@@ -17,7 +17,7 @@ class CommitDelayInjector:
             outputs = self._cluster.get_leader().process.application.consensus_outputs
             outputs.hold_for(self._cluster.random.random())
 
-    def heal(self):
+    def clear_faults(self):
         pass
 
 

@@ -153,7 +153,7 @@ def test_unreadable_samples_detect_a_planted_bug(plant_bug, message, monkeypatch
 
 def test_second_drop_of_a_sample_is_a_safety_violation(monkeypatch):
     planted_bugs.keep_sample_errors_after_their_drop(monkeypatch)
-    monkeypatch.setattr("gpsl.sampling.schedule.EpochSchedule.is_unreadable", lambda *_: False)
+    monkeypatch.setattr("gpsl.sampling.sampler.EpochSampler.is_unreadable", lambda *_: False)
     with pytest.raises(SafetyViolation, match="readable, used or already dropped"):
         for seed in range(MAX_SEEDS_PER_BUG):
             with contextlib.suppress(LivenessViolation):  # In some seeds, the bug blocks the run first.

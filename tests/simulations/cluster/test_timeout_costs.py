@@ -33,7 +33,7 @@ def run_with_initial_fault(inject_fault, epochs=1):
             super().__init__(simulation)
             self._is_active = False
 
-        def heal(self):
+        def clear_faults(self):
             inject_fault(self, self._simulation.clients[0])
 
     cluster = ClusterSettings(departure_timeout_s=3.0, max_drop_fraction=0.5)
@@ -100,7 +100,7 @@ def run_with_repeated_hangs(begins_hang, ends_hang, **training_fields):
             super().__init__(simulation)
             self._is_active = False
 
-        def heal(self):
+        def clear_faults(self):
             pass
 
         def handle_proposal(self, payload):

@@ -78,7 +78,7 @@ class HashWorker:
     def check_allocation(self, allocation):
         self._get_order(allocation)
 
-    def record_withdrawal(self, withdrawal):
+    def record_invalidated_range(self, invalidated_range):
         self._client.check_writable()
 
     def run_forward(self, job):

@@ -45,9 +45,9 @@ class FaultInjector:
     def is_active(self):
         return self._is_active
 
-    def heal(self):
+    def clear_faults(self):
         self._is_active = False
-        self._cluster.network.heal()
+        self._cluster.network.clear_faults()
         for node in self._cluster.nodes:
             node.file_system.is_full = False
             node.file_system.operations_before_crash = None
@@ -171,10 +171,10 @@ class ReadFaultInjector(FaultInjector):
         faults = [self._fail_reads, self._fail_all_reads, self._add_bad_sector]
         self._faults += self._random.choices(faults, k=len(self._faults))
 
-    def heal(self):
+    def clear_faults(self):
         for node in self._cluster.nodes:
             node.file_system.restore_reads()
-        super().heal()
+        super().clear_faults()
         self._cluster.scheduler.schedule(OPERATOR_DELAY, self._override_bad_sectors)
 
     def _fail_reads(self, *nodes):

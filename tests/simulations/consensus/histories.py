@@ -107,7 +107,7 @@ def run_history_seed(seed, is_tracing=False):
     cluster.start()
     faults = LosslessFaultInjector(cluster)
     cluster.scheduler.run_for(random.choice([0, 15]))
-    faults.heal()
+    faults.clear_faults()
     cluster.wait_until(lambda: all(node.get_role() and node.process.status.has_diverged for node in nodes))
     commit_entries()
     end_exclusion()

@@ -29,7 +29,7 @@ class SimulatedNetwork:
             if not any(sender_id in group and receiver_id in group for group in groups)
         }
 
-    def heal(self):
+    def clear_faults(self):
         self.blocked_links = set()
         self.fault_probability = 0.0
         self.accepts_message = lambda sender_id, receiver_id, message: True

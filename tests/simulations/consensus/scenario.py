@@ -51,7 +51,7 @@ class Scenario(Cluster):
         return digests
 
     def wait_for_payloads(self, expected_payloads):
-        self.network.heal()
+        self.network.clear_faults()
         self.start()
         self.wait_for_convergence()
         self.run_for(1)

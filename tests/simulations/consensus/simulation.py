@@ -62,7 +62,7 @@ def run_seed(
     cluster.scheduler.run_for(FAULT_DURATION)
 
     cluster.write_trace("healing")
-    faults.heal()
+    faults.clear_faults()
     cluster.scheduler.run_for(1.0)
     if changer:
         cluster.wait_until(changer.is_finished)

@@ -39,9 +39,9 @@ class SampleDecoder:
     ) -> ClientSamples | None:
         records = [record for file in files for record in file.records]
         committed = self._select_committed_records(self._history.client_names[client], records, findings)
-        withdrawals = self._history.withdrawals.get(client, [])
-        if withdrawals or any(record.revision or record.is_substitution for record in committed):
-            merged = merge_revisions(committed, withdrawals)
+        invalidated_ranges = self._history.invalidated_ranges.get(client, [])
+        if invalidated_ranges or any(record.revision or record.is_substitution for record in committed):
+            merged = merge_revisions(committed, invalidated_ranges)
         else:
             merged = sorted(committed, key=operator.attrgetter("window"))
         if windows := self._find_unfinished_windows(files):

@@ -53,7 +53,7 @@ class _ClassifiedSlots(NamedTuple):
     is_usable: Array
     is_unreadable: Array
     """False if a hole has drawn the sample before."""
-    is_hole: Array
+    is_substituted: Array
 
     def get_samples(self) -> Slots:
         is_drawn = slice(None) if self.is_usable.all() else self.is_usable | self.is_unreadable
@@ -87,7 +87,7 @@ class EpochReplay:
         self.is_closed = self.is_tail_discarded = False
         self.discarded_counts = np.zeros(client_count, np.int64)
         self.absent_clients: list[int] = []
-        self.holdings = self.registered
+        self.max_sample_counts = self.registered
         """The largest sample count that each client had reported when the epoch began."""
         self.unknown_clients: set[int] = set()
         self._unreadable_counts = np.zeros(client_count, np.int64)
@@ -102,7 +102,7 @@ class EpochReplay:
         self._undrawn = self.registered - self.head_counts
         self._block_count = 0
         self._logged: Array = np.empty(0, CLIENT_DTYPE)
-        self._cursor = self._vacant_count = 0
+        self._cursor = self._unassigned_count = 0
         self._end = int(self._undrawn.sum())
         self._inserted_offsets: Array = np.empty(0, np.int64)  # Sorted, on the scale of `_cursor`.
         self._inserted_clients: Array = np.empty(0, CLIENT_DTYPE)
@@ -114,7 +114,7 @@ class EpochReplay:
     @property
     def missing(self) -> Array:
         """The dropped samples, and those of the holdings that the epoch opened without."""
-        counts: Array = self.dropped + self.holdings - self.registered
+        counts: Array = self.dropped + self.max_sample_counts - self.registered
         return counts
 
     @property
@@ -142,7 +142,7 @@ class EpochReplay:
         return bool(
             self._void_keys
             or self.deferral_steps
-            or self._vacant_count
+            or self._unassigned_count
             or self.used.sum() < self._planned_rows.max()
         )
 
@@ -198,15 +198,15 @@ class EpochReplay:
         if self.is_present[client]:
             self.is_present[client], self._planned_rows[client] = False, planned_rows
 
-    def release_slots(self, client: int, planned_slots: int, hole_slots: Array) -> None:
-        """Count the client's slots among the next `planned_slots` as missed. `hole_slots` stay holes."""
+    def release_slots(self, client: int, planned_slots: int, substituted_slots: Array) -> None:
+        """Count the client's next `planned_slots` as missed. `substituted_slots` keep their substitutes."""
         slots = self._consume_slots(planned_slots).copy()
         own_slots = np.flatnonzero(slots == client)
-        if not np.isin(hole_slots, own_slots).all():
+        if not np.isin(substituted_slots, own_slots).all():
             raise ReplayError("P4", "a return leaves holes in the slots of other clients")
         self.skipped[client] += len(own_slots)
-        slots[hole_slots] = NO_CLIENT
-        self._vacant_count += len(np.unique(hole_slots))
+        slots[substituted_slots] = NO_CLIENT
+        self._unassigned_count += len(np.unique(substituted_slots))
         slots = slots[slots != client]
         self._logged = np.concatenate([slots, self._logged])
         self._cursor -= len(slots)
@@ -224,14 +224,16 @@ class EpochReplay:
         self.deferral_steps.pop(client, None)
         return sample_count
 
-    def add_absent_member(self, client: int, allocation: Allocation, offsets: Array, holdings: int) -> None:
+    def add_absent_member(
+        self, client: int, allocation: Allocation, offsets: Array, max_sample_counts: int
+    ) -> None:
         missed_count = allocation.sample_count - len(offsets)
         if self.allocations[client] or allocation.head_count or missed_count < 0:
             raise ReplayError("P2", f"a client enters epoch {self.index} twice, or with too many slots")
         self._insert_slots(client, offsets.astype(np.int64))
         self.allocations = [allocation if c == client else other for c, other in enumerate(self.allocations)]
         self.registered[client] = self.departure_drops[client] = allocation.sample_count
-        self.skipped[client], self.holdings[client] = missed_count, holdings
+        self.skipped[client], self.max_sample_counts[client] = missed_count, max_sample_counts
         self.is_present[client], self._planned_rows[client] = False, 0
         self.absent_clients = [other for other in self.absent_clients if other != client]
         self.unknown_clients.discard(client)
@@ -296,13 +298,13 @@ class EpochReplay:
         while sample_count:
             clients = self._consume_slots(sample_count)
             parts.append(self._classify_slots(clients, math.inf if window.skips_void_slots else first_row))
-            sample_count -= int(np.count_nonzero(parts[-1].is_usable | parts[-1].is_hole))
+            sample_count -= int(np.count_nonzero(parts[-1].is_usable | parts[-1].is_substituted))
         slots = _ClassifiedSlots(*map(np.concatenate, zip(*parts, strict=True)))
         if is_removed is not None:
             self.removed_slot = self._find_removed_slot(slots, is_removed)
         self.used += np.bincount(slots.clients[slots.is_usable], minlength=len(self.used))
-        if slots.is_hole.any():
-            return self._fill_holes(slots, first_row, seed, planned_rows, window.max_substitute_rounds)
+        if slots.is_substituted.any():
+            return self._substitute_slots(slots, first_row, seed, planned_rows, window.max_substitute_rounds)
         return slots.get_samples()
 
     def _find_removed_slot(self, slots: _ClassifiedSlots, is_removed: Array) -> tuple[int, Array]:
@@ -312,13 +314,13 @@ class EpochReplay:
         """
         is_drawn = slots.is_usable | slots.is_unreadable
         has_removed_client = np.isin(slots.clients, np.flatnonzero(is_removed))
-        for index in np.flatnonzero(has_removed_client | slots.is_hole):
+        for index in np.flatnonzero(has_removed_client | slots.is_substituted):
             client, stop = int(slots.clients[index]), int(np.count_nonzero(is_drawn[: index + 1]))
             if client == NO_CLIENT:
                 return stop, np.flatnonzero(is_removed & self.is_present)[:1]
             if is_removed[client] and client << 32 | int(slots.positions[index]) not in self._drawn_keys:
                 return stop, slots.clients[index : index + 1]
-            if slots.is_hole[index]:
+            if slots.is_substituted[index]:
                 return stop, slots.clients[:0]
         return int(np.count_nonzero(is_drawn)), slots.clients[:0]
 
@@ -327,10 +329,10 @@ class EpochReplay:
         clients = self._consume_slots(self.sequence_length) if not self._undrawn.any() else self._logged[:0]
         return self._classify_slots(clients, 0).get_samples()
 
-    def _fill_holes(
+    def _substitute_slots(
         self, slots: _ClassifiedSlots, first_row: int, seed: int, planned_rows: int, max_rounds: int | None
     ) -> Slots:
-        rows = first_row + np.flatnonzero(slots.is_hole[slots.is_usable | slots.is_hole])
+        rows = first_row + np.flatnonzero(slots.is_substituted[slots.is_usable | slots.is_substituted])
         is_eligible = self.is_present & (first_row >= self._planned_rows)
         if self.remaining[is_eligible].sum() < len(rows):
             is_eligible = self.is_present
@@ -345,7 +347,7 @@ class EpochReplay:
         draws = replay_substitutes(
             f"{seed}/{self.index}", rows.tolist(), candidates, self._void_keys, max_rounds, self._drawn_keys
         )
-        indices = np.cumsum(slots.is_usable | slots.is_unreadable)[slots.is_hole].tolist()
+        indices = np.cumsum(slots.is_usable | slots.is_unreadable)[slots.is_substituted].tolist()
         insertions, holes = [], []
         for hole, key in draws:
             client, is_readable = key >> 32, key not in self._void_keys
@@ -361,24 +363,28 @@ class EpochReplay:
         )
 
     def _classify_slots(self, clients: Array, first_row: float) -> _ClassifiedSlots:
-        is_hole = clients == NO_CLIENT
-        self._vacant_count -= int(np.count_nonzero(is_hole))
-        owners, positions = np.where(is_hole, 0, clients), np.zeros(len(clients), UINT32)
-        positions[~is_hole] = self._assign_positions(clients[~is_hole])
-        void_indices = np.flatnonzero(self._void_counts[owners] * ~is_hole) if self._void_keys else owners[:0]
-        is_usable, is_unreadable = self.is_present[owners] & ~is_hole, np.zeros(len(clients), bool)
-        is_hole |= (~self.is_present & (first_row < self._planned_rows))[owners]
+        is_substituted = clients == NO_CLIENT
+        self._unassigned_count -= int(np.count_nonzero(is_substituted))
+        owners, positions = np.where(is_substituted, 0, clients), np.zeros(len(clients), UINT32)
+        positions[~is_substituted] = self._assign_positions(clients[~is_substituted])
+        void_indices = (
+            np.flatnonzero(self._void_counts[owners] * ~is_substituted) if self._void_keys else owners[:0]
+        )
+        is_usable, is_unreadable = self.is_present[owners] & ~is_substituted, np.zeros(len(clients), bool)
+        is_substituted |= (~self.is_present & (first_row < self._planned_rows))[owners]
         keys = owners[void_indices].astype(np.int64) << 32 | positions[void_indices]
         for index, key in zip(void_indices.tolist(), keys.tolist(), strict=True):
             if key not in self._void_keys:
                 continue
-            is_hole[index] = (is_hole[index] or is_usable[index]) and first_row < self._void_keys[key]
+            is_substituted[index] = (
+                is_substituted[index] or is_usable[index]
+            ) and first_row < self._void_keys[key]
             if is_usable[index]:
                 is_usable[index], is_unreadable[index] = False, key not in self._drawn_keys
                 del self._void_keys[key]
                 self._drawn_keys.discard(key)
                 self._void_counts[key >> 32] -= 1
-        return _ClassifiedSlots(clients, positions, is_usable, is_unreadable, is_hole)
+        return _ClassifiedSlots(clients, positions, is_usable, is_unreadable, is_substituted)
 
     def _consume_slots(self, slot_count: int) -> Array:
         if slot_count > self.sequence_length:

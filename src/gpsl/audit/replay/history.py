@@ -121,7 +121,9 @@ class History:
     evaluations: list[commands.RecordEvaluation] = dataclasses.field(default_factory=list)
     continuations: list[tuple[int, commands.ContinueRun]] = dataclasses.field(default_factory=list)
     """Each with the steps that had committed. `settings` has the last one's limits."""
-    withdrawals: dict[int, list[commands.Withdrawal]] = dataclasses.field(default_factory=dict)
+    invalidated_ranges: dict[int, list[commands.InvalidatedWindowRange]] = dataclasses.field(
+        default_factory=dict
+    )
     """By client."""
     builds: list[commands.RecordBuild] = dataclasses.field(default_factory=list)
     activities: dict[int, commands.ClientActivity] = dataclasses.field(default_factory=dict)
@@ -162,7 +164,7 @@ class History:
     def client_sizes(self) -> Array:
         """Each client's largest reported sample count."""
         sizes = np.zeros(len(self.client_names), np.int64)
-        return functools.reduce(np.maximum, (epoch.holdings for epoch in self.epochs), sizes)
+        return functools.reduce(np.maximum, (epoch.max_sample_counts for epoch in self.epochs), sizes)
 
     @functools.cached_property
     def client_deciles(self) -> Array:

@@ -39,12 +39,12 @@ class _RunReplay:
         self._findings = findings
         self._strata = Strata(self.history)
         self._pending_windows: list[tuple[LoggedCommand, commands.CommitWindow]] = []
-        self._opening: commands.OpenEpoch | None = None
+        self._pending_epoch: commands.OpenEpoch | None = None
         self._expected_members = set(log.initial_clients)
         self._departed_clients: set[int] = set()
         self._early_stopping = EarlyStopping.from_settings(log.start.settings.training)
         self.history.predecessor = predecessor = log.start.predecessor
-        self._holdings = dict(predecessor.holdings) if predecessor else {}
+        self._max_sample_counts = dict(predecessor.max_sample_counts) if predecessor else {}
         self._last_known_counts: dict[int, int | None] = {}
         self._has_unreadable_heads = False
 
@@ -68,13 +68,13 @@ class _RunReplay:
                 self.history.publication = command
             case commands.RecordHoldings():
                 for client, sample_count in command.sample_counts.items():
-                    self._update_holdings(client, sample_count)
+                    self._update_max_sample_counts(client, sample_count)
             case commands.OpenEpoch():
                 self._open_epoch(command)
             case commands.ReopenEpoch():
                 self._reopen_epoch(command)
             case commands.VoidOpening():
-                self._opening, self._has_unreadable_heads = None, True
+                self._pending_epoch, self._has_unreadable_heads = None, True
                 self._add_drop("unreadable", command.client, 0, "head redrawn", command.detail)
             case commands.DrawBlock():
                 if command.epoch != self._get_epoch().index:
@@ -82,10 +82,10 @@ class _RunReplay:
                 self._get_epoch().append_block(command.block, np.frombuffer(command.slots, CLIENT_DTYPE))
             case commands.DepartClients():
                 for departure in command.departures:
-                    self._depart_client(departure, command.withdrawal)
+                    self._depart_client(departure, command.invalidated_range)
             case commands.DeferClients():
                 for client in command.clients:
-                    self._defer_client(client, command.withdrawal)
+                    self._defer_client(client, command.invalidated_range)
             case commands.AdmitClient():
                 self._admit_client(command)
             case commands.DropMissedSamples():
@@ -100,14 +100,14 @@ class _RunReplay:
                 self._add_drop("unreadable", command.client, sample_count, detail=command.detail)
             case commands.DiscardSealedWindows():
                 epoch = self._get_epoch()
-                epoch.is_tail_discarded = self._opening is not None
+                epoch.is_tail_discarded = self._pending_epoch is not None
                 for client, positions in command.positions.items():
                     self._begin_change(client, command.step)
                     sample_count = epoch.drop_positions(client, positions, True)
                     epoch.discarded_counts[client] += sample_count
                     self._add_drop("discard", client, sample_count, "sealed window")
             case commands.AcceptLoss():
-                for client in sorted(command.shortfalls | command.unreadable_counts):
+                for client in sorted(command.missing_sample_counts | command.unreadable_counts):
                     self._add_drop("acceptance", client, 0, "loss of samples")
             case commands.AcceptInputs():
                 for client in command.clients:
@@ -143,7 +143,9 @@ class _RunReplay:
         history, training = self.history, self.history.settings.training
         history.is_finished = history.step_count == training.max_steps
         history.is_finished |= self._early_stopping is not None and self._early_stopping.is_triggered
-        if names := [history.client_names[client] for client, count in self._holdings.items() if not count]:
+        if names := [
+            history.client_names[client] for client, count in self._max_sample_counts.items() if not count
+        ]:
             self._findings.add_note("P4", f"no training sample was ever reported by {format_names(names)}")
         is_exhausted = False
         if history.epochs:
@@ -175,7 +177,7 @@ class _RunReplay:
                 f"ledger entry {logged.log_index} commits window {window.window} with "
                 f"{window.step_count} steps, expected window {expected_index} of an initialized run",
             )
-        if self._opening is None:
+        if self._pending_epoch is None:
             self._pending_windows.append((logged, window))
             if len(self._pending_windows) == 1 and self._get_epoch().needs_window_bounds:
                 self._replay_pending_windows(is_revisable=True)
@@ -185,7 +187,7 @@ class _RunReplay:
             raise ReplayError("P1", f"the boundary window has {window.step_count} steps")
         tail_count = int(self._get_epoch().remaining.sum())
         tail = self._take_samples(tail_count, 0, window)
-        head = self._begin_epoch(self._opening)
+        head = self._begin_epoch(self._pending_epoch)
         self._commit_window(logged, window, False, *map(np.concatenate, zip(tail, head, strict=True)))
 
     def _replay_pending_windows(self, is_revisable: bool = False) -> None:
@@ -245,44 +247,44 @@ class _RunReplay:
         planned_rows = self._count_epoch_rows(planned_steps)
         return self._strata.take_samples(self._get_epoch(), sample_count, planned_rows, window)
 
-    def _open_epoch(self, opening: commands.OpenEpoch) -> None:
+    def _open_epoch(self, pending_epoch: commands.OpenEpoch) -> None:
         history = self.history
-        if self._opening or opening.epoch != len(history.epochs):
-            raise ReplayError("P2", f"epoch {opening.epoch} opens out of order")
-        head = np.frombuffer(opening.head_slots, CLIENT_DTYPE)
+        if self._pending_epoch or pending_epoch.epoch != len(history.epochs):
+            raise ReplayError("P2", f"epoch {pending_epoch.epoch} opens out of order")
+        head = np.frombuffer(pending_epoch.head_slots, CLIENT_DTYPE)
         tail_count = int(self._get_epoch().remaining.sum()) if history.epochs else 0
         if tail_count > -len(head) % history.batch_size:
             message = (
-                f"epoch {opening.epoch - 1} closes with {tail_count - -len(head) % history.batch_size} "
+                f"epoch {pending_epoch.epoch - 1} closes with {tail_count - -len(head) % history.batch_size} "
                 "samples that are neither used nor dropped on record"
             )
             self._findings.add_violation("P2", f"after step {history.step_count}, {message}")
             raise ReplayError("P4", message)
         if len(head) != -tail_count % history.batch_size:
             raise ReplayError("P1", f"the boundary step has {tail_count} tail and {len(head)} head samples")
-        head_counts = [allocation.head_count if allocation else 0 for allocation in opening.allocations]
+        head_counts = [allocation.head_count if allocation else 0 for allocation in pending_epoch.allocations]
         if (
-            len(opening.allocations) > len(history.client_names)
+            len(pending_epoch.allocations) > len(history.client_names)
             or np.bincount(head, minlength=len(head_counts)).tolist() != head_counts
         ):
-            raise ReplayError("P1", f"the shares of epoch {opening.epoch} do not match its head slots")
-        self._opening = opening
-        for client, allocation in enumerate(opening.allocations):
-            self._update_holdings(client, allocation.sample_count if allocation else None)
+            raise ReplayError("P1", f"the shares of epoch {pending_epoch.epoch} do not match its head slots")
+        self._pending_epoch = pending_epoch
+        for client, allocation in enumerate(pending_epoch.allocations):
+            self._update_max_sample_counts(client, allocation.sample_count if allocation else None)
         if len(head) == 0:
-            self._begin_epoch(opening)
+            self._begin_epoch(pending_epoch)
 
-    def _begin_epoch(self, opening: commands.OpenEpoch) -> tuple[Array, Array]:
+    def _begin_epoch(self, pending_epoch: commands.OpenEpoch) -> tuple[Array, Array]:
         """Return the clients and the positions of the head."""
         history = self.history
         if history.epochs:
             history.epochs[-1].is_closed = True
             self._strata.close_epoch(history.epochs[-1])
-        epoch = EpochReplay(opening.epoch, opening.allocations, len(history.client_names))
+        epoch = EpochReplay(pending_epoch.epoch, pending_epoch.allocations, len(history.client_names))
         epoch.first_row = self._strata.row_count
         history.epochs.append(epoch)
-        self._set_members(epoch, set(commands.get_sample_counts(opening.allocations)))
-        head_pool = self._count_head_pool(opening)
+        self._set_members(epoch, set(commands.get_sample_counts(pending_epoch.allocations)))
+        head_pool = self._count_head_pool(pending_epoch)
         if (epoch.head_counts > head_pool).any():
             self._findings.add_violation(
                 "P1", f"the head of epoch {epoch.index} exceeds the eligible samples"
@@ -290,12 +292,12 @@ class _RunReplay:
         if self._has_unreadable_heads:
             # The ledger has neither the readable pool nor the skipped slots, so the head is not tested.
             head_pool = epoch.head_counts
-        head = epoch.take_head(np.frombuffer(opening.head_slots, CLIENT_DTYPE))
+        head = epoch.take_head(np.frombuffer(pending_epoch.head_slots, CLIENT_DTYPE))
         self._strata.append_slots(head, head_pool)
         return head.clients, head.positions
 
-    def _count_head_pool(self, opening: commands.OpenEpoch) -> Array:
-        counts = [a.sample_count - len(set(a.excluded)) if a else 0 for a in opening.allocations]
+    def _count_head_pool(self, pending_epoch: commands.OpenEpoch) -> Array:
+        counts = [a.sample_count - len(set(a.excluded)) if a else 0 for a in pending_epoch.allocations]
         return np.pad(np.array(counts, np.int64), (0, len(self.history.client_names) - len(counts)))
 
     def _reopen_epoch(self, command: commands.ReopenEpoch) -> None:
@@ -304,7 +306,7 @@ class _RunReplay:
             command.merge_allocations(previous.allocations)
         )
         for client, sample_count in sample_counts.items():
-            self._update_holdings(client, sample_count)
+            self._update_max_sample_counts(client, sample_count)
         self._set_members(epoch, set(sample_counts))
         for client in self._departed_clients:
             epoch.depart_client(client, 0)
@@ -317,19 +319,23 @@ class _RunReplay:
             self._add_drop("return", client, 0, "new epoch")
         self._departed_clients -= members
         epoch.absent_clients = sorted(self._departed_clients)
-        holdings = {c: n for c, n in self._last_known_counts.items() if n is not None} | self._holdings
-        epoch.holdings = np.array([holdings.get(c, 0) for c in range(len(epoch.registered))], np.int64)
-        epoch.unknown_clients = self._departed_clients - holdings.keys()
-        self._expected_members, self._opening = members, None
+        max_sample_counts = {
+            c: n for c, n in self._last_known_counts.items() if n is not None
+        } | self._max_sample_counts
+        epoch.max_sample_counts = np.array(
+            [max_sample_counts.get(c, 0) for c in range(len(epoch.registered))], np.int64
+        )
+        epoch.unknown_clients = self._departed_clients - max_sample_counts.keys()
+        self._expected_members, self._pending_epoch = members, None
         self._strata.replace_pool()
 
-    def _update_holdings(self, client: int, sample_count: int | None) -> None:
+    def _update_max_sample_counts(self, client: int, sample_count: int | None) -> None:
         if sample_count is not None:
-            self._holdings[client] = max(sample_count, self._holdings.get(client, 0))
+            self._max_sample_counts[client] = max(sample_count, self._max_sample_counts.get(client, 0))
 
     def _begin_change(self, client: int, step: int) -> str:
         """Check a membership change, which voids a pending opening. Return the client's name."""
-        self._opening = None
+        self._pending_epoch = None
         return self._check_change(client, step)
 
     def _check_change(self, client: int, step: int) -> str:
@@ -342,14 +348,20 @@ class _RunReplay:
             )
         return name
 
-    def _depart_client(self, departure: commands.Departure, withdrawal: commands.Withdrawal) -> None:
-        if self._opening and departure.reason in commands.TIMEOUT_REASONS and not self._has_unreadable_heads:
-            head = np.frombuffer(self._opening.head_slots, CLIENT_DTYPE)
-            self._strata.add_voided_head(head, self._count_head_pool(self._opening))
+    def _depart_client(
+        self, departure: commands.Departure, invalidated_range: commands.InvalidatedWindowRange
+    ) -> None:
+        if (
+            self._pending_epoch
+            and departure.reason in commands.TIMEOUT_REASONS
+            and not self._has_unreadable_heads
+        ):
+            head = np.frombuffer(self._pending_epoch.head_slots, CLIENT_DTYPE)
+            self._strata.add_voided_head(head, self._count_head_pool(self._pending_epoch))
         name = self._begin_change(departure.client, departure.step)
         sample_count = 0
         if self.history.epochs:
-            planned_rows = self._withdraw_client(departure.client, withdrawal)
+            planned_rows = self._withdraw_client(departure.client, invalidated_range)
             sample_count = self._get_epoch().depart_client(departure.client, planned_rows)
         if sample_count != departure.dropped_samples:
             self._findings.add_violation(
@@ -359,27 +371,27 @@ class _RunReplay:
             )
         self._departed_clients.add(departure.client)
         self.history.deferrals.end_deferral(departure.client, departure.step)
-        self._update_holdings(departure.client, departure.sample_count)
+        self._update_max_sample_counts(departure.client, departure.sample_count)
         self._last_known_counts[departure.client] = departure.last_known_count
         self._strata.has_new_pool = True
         self._add_drop("departure", departure.client, sample_count, departure.reason, departure.detail)
 
-    def _defer_client(self, client: int, withdrawal: commands.Withdrawal) -> None:
-        name, epoch = self._begin_change(client, withdrawal.step), self._get_epoch()
+    def _defer_client(self, client: int, invalidated_range: commands.InvalidatedWindowRange) -> None:
+        name, epoch = self._begin_change(client, invalidated_range.step), self._get_epoch()
         if not (epoch.is_present[client] and epoch.remaining[client]):
             raise ReplayError("P4", f"client {name!r} is deferred, but has no sample in the pool")
-        epoch.remove_client(client, self._withdraw_client(client, withdrawal))
-        epoch.deferral_steps[client], self._strata.has_new_pool = withdrawal.step, True
+        epoch.remove_client(client, self._withdraw_client(client, invalidated_range))
+        epoch.deferral_steps[client], self._strata.has_new_pool = invalidated_range.step, True
         epoch.deferral_totals.begin_deferral(client, int(epoch.used.sum()), int(epoch.remaining.sum()))
         self._add_drop("deferral", client, 0)
-        self.history.deferrals.begin_deferral(client, withdrawal.step)
+        self.history.deferrals.begin_deferral(client, invalidated_range.step)
 
-    def _withdraw_client(self, client: int, withdrawal: commands.Withdrawal) -> int:
+    def _withdraw_client(self, client: int, invalidated_range: commands.InvalidatedWindowRange) -> int:
         """Return the epoch's rows in which the client's slots are holes."""
         if self._get_epoch().is_present[client]:
             self._strata.prepare_removal(self._get_epoch())
-            self.history.withdrawals.setdefault(client, []).append(withdrawal)
-        return self._count_epoch_rows(withdrawal.planned_steps)
+            self.history.invalidated_ranges.setdefault(client, []).append(invalidated_range)
+        return self._count_epoch_rows(invalidated_range.planned_steps)
 
     def _count_epoch_rows(self, planned_steps: int) -> int:
         row_count = (planned_steps - self.history.step_count) * self.history.batch_size
@@ -434,8 +446,8 @@ class _RunReplay:
         name, epoch = self._check_departed_client(client, command.step), self._get_epoch()
         sample_count, later_count = command.allocation.sample_count, epoch.sequence_length
         missed_count, passed_count = sample_count - len(offsets), epoch.passed_slot_count
-        self._update_holdings(client, sample_count)
-        epoch.add_absent_member(client, command.allocation, offsets, self._holdings[client])
+        self._update_max_sample_counts(client, sample_count)
+        epoch.add_absent_member(client, command.allocation, offsets, self._max_sample_counts[client])
         if not is_missed_count_plausible(missed_count, sample_count, passed_count, later_count):
             self._findings.add_violation(
                 "P4",
@@ -469,7 +481,9 @@ class _RunReplay:
         self._strata.has_new_pool = True
         planned_rows = self._count_epoch_rows(command.planned_steps)
         self._check_share(command, planned_rows)
-        epoch.release_slots(command.client, command.planned_slots, np.frombuffer(command.hole_slots, UINT32))
+        epoch.release_slots(
+            command.client, command.planned_slots, np.frombuffer(command.substituted_slots, UINT32)
+        )
         planned_slots = epoch.sequence_length - later_slots
         sample_count = epoch.readmit_client(command.client, offsets, planned_rows, planned_slots)
         self._add_drop("return", command.client, sample_count)

@@ -29,7 +29,7 @@ from gpsl.client.datasets.sample_list import SampleListChangedError
 from gpsl.client.policy import PolicyError
 from gpsl.errors import SAMPLE_LIST_CHANGED, ConfigurationError, DataError, DatasetLoadError, GpslError
 from gpsl.ledger.chain import ChainError
-from gpsl.ledger.commands import Allocation, Withdrawal
+from gpsl.ledger.commands import Allocation, InvalidatedWindowRange
 from gpsl.protocol import client_messages as wire
 from gpsl.protocol import error_codes
 from gpsl.protocol.chain_messages import ChainProof, HistoryRequest
@@ -90,7 +90,7 @@ class Worker(Protocol):
     def chain(self) -> ClientChain: ...
     def take_inventory(self, request: wire.InventoryRequest) -> wire.Inventory: ...
     def check_allocation(self, allocation: Allocation) -> None: ...
-    def record_withdrawal(self, withdrawal: Withdrawal) -> None: ...
+    def record_invalidated_range(self, invalidated_range: InvalidatedWindowRange) -> None: ...
     def run_forward(self, job: WindowJob) -> Generator[None, None, wire.ClientMessage]: ...
     def run_backward(
         self, job: WindowJob, gradient_parts: deque[memoryview]
@@ -310,7 +310,7 @@ class ClientProtocol:
             case wire.ChainUpdate():
                 self._extend_chain(worker.chain, message)
             case wire.RowsWithdrawn():
-                worker.record_withdrawal(message.withdrawal)
+                worker.record_invalidated_range(message.invalidated_range)
             case wire.ForwardRequest():
                 self._begin_forward(worker, message)
             case wire.RowRequest():

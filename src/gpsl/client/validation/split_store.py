@@ -21,7 +21,7 @@ from gpsl.client.datasets.dataset_source import DatasetSource
 from gpsl.client.datasets.row_reader import RowReader
 from gpsl.client.datasets.sample_keys import INPUT_FORMAT, SlowDatasetError, iterate_chunks, list_sample_ids
 from gpsl.client.datasets.sample_search import compute_input_digests
-from gpsl.client.records import read_withdrawals
+from gpsl.client.records import read_invalidated_ranges
 from gpsl.client.state_file import StateFile
 from gpsl.client.validation.former_splits import FORMER_SPLITS_DIRECTORY_NAME, FormerSplit, read_former_split
 from gpsl.client.validation.split_history import SplitHistory
@@ -76,7 +76,7 @@ class SplitStore:
         self.trained_images = TrainedImages(
             state_directory,
             self._run_id,
-            lambda: read_withdrawals(run_directory) if run_directory.exists() else (),
+            lambda: read_invalidated_ranges(run_directory) if run_directory.exists() else (),
             is_synced,
         )
         self._cached_keys: tuple[Dataset[Any], int, Array] | None = None

@@ -15,7 +15,7 @@ import msgspec
 from msgspec.structs import replace
 
 from gpsl.data.pixel_digests import ImageSize
-from gpsl.ledger.commands import Withdrawal
+from gpsl.ledger.commands import InvalidatedWindowRange
 from gpsl.storage.files import create_directory, write_file_atomically
 from gpsl.storage.records import encode_record, iterate_records
 
@@ -33,8 +33,8 @@ class _Record(msgspec.Struct, frozen=True, array_like=True):
     uploaded_ranks: tuple[int, int, int] | None = None
     """The epoch, start and stop of an uploaded chunk. Its `completed_steps` only sorts it after windows."""
 
-    def is_withdrawn(self, withdrawals: Sequence[Withdrawal]) -> bool:
-        return any(entry.contains_window(self.attempt, self.completed_steps) for entry in withdrawals)
+    def is_withdrawn(self, invalidated_ranges: Sequence[InvalidatedWindowRange]) -> bool:
+        return any(entry.contains_window(self.attempt, self.completed_steps) for entry in invalidated_ranges)
 
 
 class TrainedImages:
@@ -42,11 +42,11 @@ class TrainedImages:
         self,
         state_directory: Path,
         run_id: bytes,
-        read_withdrawals: Callable[[], Sequence[Withdrawal]],
+        read_invalidated_ranges: Callable[[], Sequence[InvalidatedWindowRange]],
         is_synced: bool,
     ) -> None:
         self._path = state_directory / TRAINED_IMAGES_DIRECTORY_NAME / run_id.hex()
-        self._read_withdrawals = read_withdrawals
+        self._read_invalidated_ranges = read_invalidated_ranges
         self._is_synced = is_synced
         self._first_steps: dict[int, int] | None = None
         """The lowest `completed_steps` of each digest in the file. None until the file has been checked."""
@@ -97,7 +97,7 @@ class TrainedImages:
         first_steps.update(dict.fromkeys(added, completed_steps))
         self._first_steps = first_steps
 
-    def handle_withdrawal(self) -> None:
+    def handle_invalidated_range(self) -> None:
         """The images of withdrawn windows must be stored again when they are used."""
         self._first_steps = None
 
@@ -108,11 +108,11 @@ class TrainedImages:
 
         `has_used_rank` selects those by their epoch, start rank and stop rank.
         """
-        withdrawals = self._read_withdrawals() if self._path.exists() else ()
+        invalidated_ranges = self._read_invalidated_ranges() if self._path.exists() else ()
         records = [
             record
             for record in _read_records(self._path)
-            if (record.completed_steps < step and not record.is_withdrawn(withdrawals))
+            if (record.completed_steps < step and not record.is_withdrawn(invalidated_ranges))
             or (record.uploaded_ranks and has_used_rank(*record.uploaded_ranks))
         ]
         records += self._read_other_records() if includes_other_runs else ()
@@ -124,13 +124,13 @@ class TrainedImages:
 
     def _open_file(self) -> dict[int, int]:
         """Write the file again without a torn record, which would hide those after it."""
-        records, withdrawals = _read_records(self._path), self._read_withdrawals()
+        records, invalidated_ranges = _read_records(self._path), self._read_invalidated_ranges()
         create_directory(self._path.parent)
         write_file_atomically(self._path, b"".join(map(encode_record, map(msgspec.msgpack.encode, records))))
         return {
             digest: record.completed_steps
             for record in sorted(records, key=lambda record: -record.completed_steps)
-            if not record.is_withdrawn(withdrawals)
+            if not record.is_withdrawn(invalidated_ranges)
             for digest in record.digests
         }
 

@@ -20,12 +20,12 @@ from gpsl.data.pixel_digests import ImageSize, PixelCollector
 from gpsl.ledger.position_ranks import build_rank_mask
 from gpsl.model.loading import convert_task_errors
 from gpsl.protocol.client_messages import SplitContext
-from gpsl.protocol.validation_skips import REMEDY, SKIP_REASONS
+from gpsl.protocol.validation_skips import ERROR_HINT, SKIP_REASONS
 from gpsl.sampling.draws import Array
 
 _SKIP_REASON = (
     "they have the id, the index, the group or the content of a training sample, or appeared after a "
-    f"training sample may have been removed; if they are other samples, {REMEDY}"
+    f"training sample may have been removed; if they are other samples, {ERROR_HINT}"
 )
 _LOST_DIGESTS_REASON = (
     "they may be copies of trained images, whose digests are missing after a state loss or an upgrade and "

@@ -63,11 +63,11 @@ from gpsl.ledger.commands.membership import (
     DepartureReason,
     DropMissedSamples,
     DropSamples,
+    InvalidatedWindowRange,
     ReadmitClient,
     RecordLeave,
     RecordPresence,
     RecordTimers,
-    Withdrawal,
 )
 from gpsl.ledger.commands.roster import (
     RecordExpiry,
@@ -115,6 +115,7 @@ __all__ = [
     "InitializeRun",
     "InvalidCommandError",
     "InvalidateRows",
+    "InvalidatedWindowRange",
     "LeadSummary",
     "OpenEpoch",
     "PauseRun",
@@ -152,7 +153,6 @@ __all__ = [
     "UnsealWindows",
     "ValidationUpload",
     "VoidOpening",
-    "Withdrawal",
     "add_activities",
     "decode_record",
     "encode_record",

@@ -27,7 +27,7 @@ class Predecessor(msgspec.Struct, frozen=True):
     """The run that a `StartRun` abandons, and what the new run inherits from it."""
 
     run: AbandonedRun
-    holdings: dict[int, int]
+    max_sample_counts: dict[int, int] = msgspec.field(name="holdings")
     membership: "tuple[DepartClients, AcceptLoss, AcceptInputs]"
     """The first commands of the new run."""
     learning_rate_factor: float

@@ -48,7 +48,7 @@ class Departure(msgspec.Struct, frozen=True):
         return self.reason in ("announced", "no_contact", "accepted") and not self.has_reconnected
 
 
-class Withdrawal(msgspec.Struct, frozen=True):
+class InvalidatedWindowRange(msgspec.Struct, frozen=True):
     """The windows that were planned when a client left. Its slots in them are holes."""
 
     step: int = 0
@@ -64,14 +64,16 @@ class DepartClients(RequestedCommand, frozen=True, tag="DepartClients"):
     """Drops the unused samples of clients. Like the next three commands, it voids a pending `OpenEpoch`."""
 
     departures: list[Departure]
-    withdrawal: Withdrawal = Withdrawal()
+    invalidated_range: InvalidatedWindowRange = msgspec.field(
+        default=InvalidatedWindowRange(), name="withdrawal"
+    )
 
 
 class DeferClients(BaseCommand, frozen=True, tag="DeferClients"):
     """Lets training go on without clients, within the limits of `gpsl.sampling.deferral`. Drops nothing."""
 
     clients: list[int]
-    withdrawal: Withdrawal
+    invalidated_range: InvalidatedWindowRange = msgspec.field(name="withdrawal")
 
 
 class RecordPresence(BaseCommand, frozen=True, tag="RecordPresence"):
@@ -117,7 +119,7 @@ class ReadmitClient(BaseCommand, frozen=True, tag="ReadmitClient"):
     """The last step of the planned windows that keep their samples, or 0 if none does."""
     planned_slots: int = 0
     """The slots that those windows consume."""
-    hole_slots: bytes = b""
+    substituted_slots: bytes = msgspec.field(default=b"", name="hole_slots")
     """The uint32 offsets of the client's holes among them."""
     limits_share: bool = True
     """Whether a departed client's missed slots count as a deferral. Not before format 5."""
@@ -137,7 +139,7 @@ class DropSamples(BaseCommand, frozen=True, tag="DropSamples"):
 class AcceptLoss(RequestedCommand, frozen=True, tag="AcceptLoss"):
     """Exempts samples from the drop guard for the rest of the run. Both fields are indexed by client."""
 
-    shortfalls: dict[int, int]
+    missing_sample_counts: dict[int, int] = msgspec.field(name="shortfalls")
     """By how many samples its list may be shorter than its holdings."""
     unreadable_counts: dict[int, int]
     """The end of an epoch lowers each to the count that the epoch had."""

@@ -34,7 +34,7 @@ def apply_run_command(run: RunState, command: commands.Command, payload: bytes) 
         case commands.RecordValidationUploads():
             inventories.set_validation_uploads(run, command.client, command.uploads)
         case commands.RecordHoldings():
-            epochs.update_holdings(run, command.sample_counts)
+            epochs.update_max_sample_counts(run, command.sample_counts)
         case commands.OpenEpoch():
             epochs.open_epoch(run, command)
         case commands.ReopenEpoch():

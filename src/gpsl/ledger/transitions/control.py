@@ -29,8 +29,10 @@ def continue_run(run: RunState, command: commands.ContinueRun) -> None:
     if run.sealed_windows:  # A Task can derive its rates or its loss from any setting.
         run.has_changed_rates |= command.learning_rate_factor != run.learning_rate_factor
         run.has_changed_rates |= (settings, command.total_steps) != (run.settings, run.total_steps)
-    if run.opening and run.opening.extended_total_steps and settings != run.settings:
-        run.opening = msgspec.structs.replace(run.opening, extended_total_steps=command.total_steps)
+    if run.pending_epoch and run.pending_epoch.extended_total_steps and settings != run.settings:
+        run.pending_epoch = msgspec.structs.replace(
+            run.pending_epoch, extended_total_steps=command.total_steps
+        )
     run.settings = settings
     run.total_steps, run.learning_rate_factor = command.total_steps, command.learning_rate_factor
     run.continued_window_limit = run.first_unsealed_window

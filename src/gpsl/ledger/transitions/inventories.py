@@ -13,7 +13,7 @@ from gpsl.ledger.run_state import RunState
 def record_inventory(run: RunState, command: commands.RecordInventory) -> None:
     inventories, inventory = run.inventories.setdefault(command.client, []), command.inventory
     index = inventory.allocation.epoch - run.next_epoch_index
-    assert 0 <= index <= len(inventories) and not (index == 0 and run.opening)
+    assert 0 <= index <= len(inventories) and not (index == 0 and run.pending_epoch)
     if index < len(inventories) and inventories[index].allocation.digest == inventory.allocation.digest:
         inventories[index] = inventory
     else:

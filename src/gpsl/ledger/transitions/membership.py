@@ -6,10 +6,10 @@ import numpy as np
 from gpsl.ledger import commands
 from gpsl.ledger.run_state import RunState
 from gpsl.ledger.transitions.control import extend_horizon
-from gpsl.ledger.transitions.epochs import update_holdings, void_opening
+from gpsl.ledger.transitions.epochs import update_max_sample_counts, void_opening
 from gpsl.ledger.transitions.inventories import set_validation_uploads
 from gpsl.sampling.permutation import INDEX_DTYPE
-from gpsl.sampling.schedule import Selection
+from gpsl.sampling.sampler import Selection
 
 
 def depart_clients(run: RunState, command: commands.DepartClients) -> None:
@@ -23,15 +23,15 @@ def depart_clients(run: RunState, command: commands.DepartClients) -> None:
         run.inventories.pop(departure.client, None)
         set_validation_uploads(run, departure.client, [])
         if departure.sample_count is not None:
-            update_holdings(run, {departure.client: departure.sample_count})
-        _remove_client(run, departure.client, command.withdrawal)
+            update_max_sample_counts(run, {departure.client: departure.sample_count})
+        _remove_client(run, departure.client, command.invalidated_range)
 
 
 def defer_clients(run: RunState, command: commands.DeferClients) -> None:
     void_opening(run)
     for client in command.clients:
         run.deferrals[client] = run.step_count
-        _remove_client(run, client, command.withdrawal)
+        _remove_client(run, client, command.invalidated_range)
 
 
 def record_presence(run: RunState, clients: list[int]) -> None:
@@ -49,15 +49,15 @@ def record_leave(run: RunState, command: commands.RecordLeave) -> None:
 def drop_samples(run: RunState, command: commands.DropSamples) -> None:
     assert run.epoch
     void_opening(run)
-    run.epoch.schedule.drop_samples(command.client, command.positions, command.is_substituted)
+    run.epoch.sampler.drop_samples(command.client, command.positions, command.is_substituted)
     if not command.is_substituted:
         run.gradient_exponents = run.committed_gradient_exponents
 
 
 def drop_missed_samples(run: RunState, command: commands.DropMissedSamples) -> None:
     assert run.epoch and command.client in run.departures
-    start = int(run.epoch.schedule.positions[command.client])
-    run.epoch.schedule.drop_missed_samples(command.client)
+    start = int(run.epoch.sampler.positions[command.client])
+    run.epoch.sampler.drop_missed_samples(command.client)
     if positions := run.get_passed_positions(command.client):
         run.dropped_positions.setdefault(command.client, []).append(
             msgspec.structs.replace(positions, start=start)
@@ -68,7 +68,7 @@ def drop_missed_samples(run: RunState, command: commands.DropMissedSamples) -> N
 
 
 def accept_loss(run: RunState, command: commands.AcceptLoss) -> None:
-    run.accepted_shortfalls |= command.shortfalls
+    run.accepted_missing_counts |= command.missing_sample_counts
     run.accepted_unreadable_counts |= command.unreadable_counts
     if run.epoch:
         run.epoch.guarded_missed_counts.clear()
@@ -76,7 +76,7 @@ def accept_loss(run: RunState, command: commands.AcceptLoss) -> None:
 
 def accept_inputs(run: RunState, clients: list[int]) -> None:
     run.accepted_input_clients.update(clients)
-    for allocations in (epoch.allocations for epoch in (run.epoch, run.opening) if epoch):
+    for allocations in (epoch.allocations for epoch in (run.epoch, run.pending_epoch) if epoch):
         for client in clients:
             if client < len(allocations) and (allocation := allocations[client]):
                 allocations[client] = allocation.remove_limits()
@@ -88,12 +88,12 @@ def accept_inputs(run: RunState, clients: list[int]) -> None:
 
 
 def admit_client(run: RunState, command: commands.AdmitClient) -> None:
-    assert run.epoch and not run.opening
+    assert run.epoch and not run.pending_epoch
     client, sample_count = command.client, command.allocation.sample_count
-    update_holdings(run, {client: sample_count})
+    update_max_sample_counts(run, {client: sample_count})
     run.split_summaries |= command.split_summaries
     offsets = np.frombuffer(command.offsets, INDEX_DTYPE)
-    run.epoch.add_absent_member(client, command.allocation, offsets, run.holdings[client])
+    run.epoch.add_absent_member(client, command.allocation, offsets, run.max_sample_counts[client])
     run.departures[client] = msgspec.structs.replace(
         run.departures[client], dropped_samples=sample_count, may_return=True
     )
@@ -104,12 +104,12 @@ def readmit_client(run: RunState, command: commands.ReadmitClient) -> None:
     assert run.epoch
     void_opening(run)
     extend_horizon(run, command.total_steps)
-    run.epoch.schedule.readmit_client(
+    run.epoch.sampler.readmit_client(
         command.client,
         np.frombuffer(command.offsets, INDEX_DTYPE),
         run.count_epoch_rows(command.planned_steps),
         command.planned_slots,
-        np.frombuffer(command.hole_slots, INDEX_DTYPE),
+        np.frombuffer(command.substituted_slots, INDEX_DTYPE),
     )
     if not command.planned_steps:
         run.gradient_exponents = run.committed_gradient_exponents
@@ -126,10 +126,10 @@ def confirm_returns(run: RunState, selection: Selection) -> None:
         run.epoch.returned_clients -= set(selection.clients.tolist()).difference(failed_clients)
 
 
-def _remove_client(run: RunState, client: int, withdrawal: commands.Withdrawal) -> None:
+def _remove_client(run: RunState, client: int, invalidated_range: commands.InvalidatedWindowRange) -> None:
     run.gradient_exponents = run.committed_gradient_exponents
     if run.epoch and run.epoch.get_allocation(client):
-        if run.epoch.schedule.is_active[client] and withdrawal.attempt:
-            run.withdrawals.setdefault(client, []).append(withdrawal)
-        planned_rows = run.count_epoch_rows(withdrawal.planned_steps)
-        run.epoch.schedule.remove_client(client, planned_rows, client in run.deferrals)
+        if run.epoch.sampler.is_active[client] and invalidated_range.attempt:
+            run.invalidated_ranges.setdefault(client, []).append(invalidated_range)
+        planned_rows = run.count_epoch_rows(invalidated_range.planned_steps)
+        run.epoch.sampler.remove_client(client, planned_rows, client in run.deferrals)

@@ -10,7 +10,7 @@ from gpsl.ledger.transitions.checkpoints import expire_checkpoints
 from gpsl.ledger.transitions.control import extend_horizon
 from gpsl.ledger.transitions.epochs import begin_pending_epoch
 from gpsl.ledger.transitions.membership import confirm_returns
-from gpsl.sampling.schedule import Selection
+from gpsl.sampling.sampler import Selection
 from gpsl.schedule.windows import fill_pipeline
 from gpsl.settings import RateChange, WindowSchedule
 
@@ -31,13 +31,13 @@ def initialize_run(run: RunState, command: commands.InitializeRun, payload: byte
 def commit_window(run: RunState, command: commands.CommitWindow, payload: bytes) -> Effects:
     assert run.epoch and run.schedule and command.window == run.window_count
     sample_count = command.step_count * run.settings.training.batch_size
-    if opening := run.opening:
+    if pending_epoch := run.pending_epoch:
         selection: Selection | None = run.select_boundary_samples(command)
         begin_pending_epoch(run)
     else:
         selection = run.select_next_samples(sample_count, command)
         assert selection, "a window commits only after its slots"
-        run.epoch.schedule.commit_selection(selection, run.count_epoch_rows(command.planned_steps))
+        run.epoch.sampler.commit_selection(selection, run.count_epoch_rows(command.planned_steps))
     assert selection and len(selection.clients) == sample_count, "every step has exactly B samples"
     assert digest_samples(selection) == command.samples_digest, "a window uses the logged slots"
     confirm_returns(run, selection)
@@ -56,7 +56,7 @@ def commit_window(run: RunState, command: commands.CommitWindow, payload: bytes)
     run.weights_digests.append(command.weights_digest)
     del run.planned_windows[0], run.sealed_windows[:1]
     _plan_windows(run, command.schedule or run.schedule)
-    extend_horizon(run, opening.extended_total_steps if opening else None)
+    extend_horizon(run, pending_epoch.extended_total_steps if pending_epoch else None)
     while len(run.weights_digests) > run.window_count + 1 - run.planned_windows[0].weights_version:
         released.append(run.weights_digests.pop(0))
     if is_checkpoint:

@@ -24,7 +24,7 @@ def discard_sealed_windows(run: RunState, command: commands.DiscardSealedWindows
     void_opening(run, is_tail_discarded=True)
     counts = run.epoch.discarded_counts
     for client, positions in command.positions.items():
-        run.epoch.schedule.drop_samples(client, positions)
+        run.epoch.sampler.drop_samples(client, positions)
         counts[client] = counts.get(client, 0) + len(positions)
     run.discarded_sample_count += command.sample_count
     unseal_windows(run, run.window_count + command.kept_window_count)

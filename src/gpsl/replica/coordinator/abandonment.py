@@ -17,7 +17,7 @@ def plan_successor(run: RunState, reason: str) -> commands.StartRun:
     departures = [replace(departure, step=0, dropped_samples=0) for departure in run.departures.values()]
     membership = (
         commands.DepartClients(departures),
-        commands.AcceptLoss(run.accepted_shortfalls, run.accepted_unreadable_counts),
+        commands.AcceptLoss(run.accepted_missing_counts, run.accepted_unreadable_counts),
         commands.AcceptInputs(sorted(run.accepted_input_clients)),
     )
     abandoned_run = commands.AbandonedRun(run.run_id.hex(), run.step_count, reason)
@@ -26,5 +26,5 @@ def plan_successor(run: RunState, reason: str) -> commands.StartRun:
         run.settings.derive_successor(),
         run.initial_weights_digest,
         run.pause_step,
-        commands.Predecessor(abandoned_run, run.holdings, membership, run.learning_rate_factor),
+        commands.Predecessor(abandoned_run, run.max_sample_counts, membership, run.learning_rate_factor),
     )

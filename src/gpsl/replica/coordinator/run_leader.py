@@ -9,7 +9,7 @@ import contextlib
 import enum
 from collections.abc import Iterator
 
-from gpsl.errors import OLD_RUN_REMEDY
+from gpsl.errors import OLD_RUN_HINT
 from gpsl.ledger import commands
 from gpsl.replica.coordinator.abandonment import plan_successor
 from gpsl.replica.coordinator.activity import ActivityRecorder
@@ -154,7 +154,7 @@ class RunLeader:
             return LeaderPhase.INITIALIZING
         if run.is_epoch_provisional:
             return LeaderPhase.INVENTORY
-        if run.opening or run.get_remaining_samples() >= run.settings.training.batch_size:
+        if run.pending_epoch or run.get_remaining_samples() >= run.settings.training.batch_size:
             return LeaderPhase.READY
         return LeaderPhase.DEFERRAL if run.deferrals else LeaderPhase.INVENTORY
 
@@ -269,7 +269,7 @@ class RunLeader:
             self.pipeline.send_ready_requests()
             self.changes.advance_seals(self.pipeline)
         if self.proposer.is_idle:  # The answers that arrive during one commit share the next entry.
-            self.membership.record_holdings()
+            self.membership.record_max_sample_counts()
         self.changes.process_queue()
         self.admissions.admit_clients(self._publish_allocations)
         self._repeat_return_offers()
@@ -283,9 +283,7 @@ class RunLeader:
             if problem := self._describe_model_mismatch():
                 self.fail_run(problem)
             elif self.run.has_skipped_windows:
-                self.fail_run(
-                    f"gpsl 0.3.0 has planned steps without a client-side update, so {OLD_RUN_REMEDY}"
-                )
+                self.fail_run(f"gpsl 0.3.0 has planned steps without a client-side update, so {OLD_RUN_HINT}")
             elif self.run.early_stopping and not self._prepared.has_validation:
                 self.fail_run("training.early_stopping_metric needs a Task with load_validation_dataset")
             elif phase is LeaderPhase.READY:
@@ -321,7 +319,7 @@ class RunLeader:
         problem = "the leader's Task builds a different client model than the one this run started with"
         if run.settings.has_independent_seeds:
             return problem
-        return f"{problem}. If the Task is unchanged, gpsl 0.2.0 ordered its layers, and {OLD_RUN_REMEDY}"
+        return f"{problem}. If the Task is unchanged, gpsl 0.2.0 ordered its layers, and {OLD_RUN_HINT}"
 
     def _apply_training_hours(self) -> None:
         self.resumes_at = self._hours.find_next_start(self.environment.get_wall_time())
@@ -364,7 +362,7 @@ class RunLeader:
             if problem := self._describe_model_mismatch():  # The clients would misread the weights.
                 self.proposer.propose(commands.RecordEvaluation(checkpoint.step, 0, {}, [], [], problem))
                 return
-            interval_count = max(1, len(run.holdings) / CLIENTS_PER_EVALUATION_INTERVAL)
+            interval_count = max(1, len(run.max_sample_counts) / CLIENTS_PER_EVALUATION_INTERVAL)
             self._next_evaluation_at = now + interval_count * MIN_EVALUATION_INTERVAL_S
             self.evaluation = Evaluation(
                 next(self._ids), run, checkpoint, self.environment, self.sessions, self._validation_reader

@@ -142,7 +142,7 @@ class _Part(NamedTuple):
     """What its grant or its pong may wait behind a part in the other direction."""
 
 
-class _Lane:
+class _DirectionState:
     """The parts that one connection has in transit in one direction. They arrive in order."""
 
     def __init__(self, direction: _Direction) -> None:
@@ -185,12 +185,12 @@ class Flow:
         self._ping_time: float | None = None
         """That of a ping without a part. It precedes all parts in transit."""
         self._detects_loss = False
-        self._unacknowledged_lanes: deque[_Lane] = deque()
+        self._unacknowledged_directions: deque[_DirectionState] = deque()
         """One for each part in transit, in the order of their pongs."""
         self._round_trip = RecentMinimum(DRAIN_PERIOD_S)
-        self._down, self._up = _Lane(pacer.downlink), _Lane(pacer.uplink)
+        self._down, self._up = _DirectionState(pacer.downlink), _DirectionState(pacer.uplink)
         self._max_part_count = float(MIN_PARTS_IN_TRANSIT)
-        """One for both lanes. Each one's parts delay the other's, so one with fewer would fall behind."""
+        """Shared by both. Each one's parts delay the other's, so one with fewer would fall behind."""
 
     @property
     def has_downloads(self) -> bool:
@@ -219,8 +219,8 @@ class Flow:
 
     def close(self) -> None:
         self.cancel_transfers()
-        for lane in (self._down, self._up):
-            lane.uncharge_parts(len(lane.parts))
+        for direction in (self._down, self._up):
+            direction.uncharge_parts(len(direction.parts))
         self.pacer.flows.pop(self, None)
 
     def handle_message(self, message: object) -> None:
@@ -237,8 +237,8 @@ class Flow:
 
     def handle_pong(self, pong: wire.Pong) -> None:
         if self._ping_time is None:
-            if self._unacknowledged_lanes:
-                self._handle_delivery(self._unacknowledged_lanes.popleft(), pong.is_delayed)
+            if self._unacknowledged_directions:
+                self._handle_delivery(self._unacknowledged_directions.popleft(), pong.is_delayed)
             return
         now, sent_at, self._ping_time = self.pacer.get_time(), self._ping_time, None
         is_first, self.last_round_trip_s = not self.last_round_trip_s, now - sent_at
@@ -276,32 +276,37 @@ class Flow:
         self._channel.send(wire.Ping())
 
     def check_stall(self, now: float) -> None:
-        for lane in (self._down, self._up):
-            if lane.parts and self._get_latency_ratio(now, lane, lane.parts[0]) > STALL_LATENCY_RATIO:
-                lane.uncharge_parts(len(lane.parts))
+        for direction in (self._down, self._up):
+            if (
+                direction.parts
+                and self._get_latency_ratio(now, direction, direction.parts[0]) > STALL_LATENCY_RATIO
+            ):
+                direction.uncharge_parts(len(direction.parts))
 
-    def _is_full(self, lane: _Lane) -> bool:
-        return len(lane.parts) >= int(self._max_part_count)
+    def _is_full(self, direction: _DirectionState) -> bool:
+        return len(direction.parts) >= int(self._max_part_count)
 
-    def _add_part(self, now: float, byte_count: int, lane: _Lane, reverse: _Lane) -> None:
+    def _add_part(
+        self, now: float, byte_count: int, direction: _DirectionState, reverse: _DirectionState
+    ) -> None:
         reverse_s = reverse.get_transfer_time(reverse.parts[0].byte_count) if reverse.parts else 0.0
-        lane.add_part(_Part(now, byte_count, reverse_s))
-        self._unacknowledged_lanes.append(lane)
+        direction.add_part(_Part(now, byte_count, reverse_s))
+        self._unacknowledged_directions.append(direction)
 
-    def _get_latency_ratio(self, now: float, lane: _Lane, part: _Part) -> float:
+    def _get_latency_ratio(self, now: float, direction: _DirectionState, part: _Part) -> float:
         """Return the part's time in transit over what it needs on otherwise idle links."""
-        transfer_s = lane.get_transfer_time(part.byte_count) + part.reverse_s
+        transfer_s = direction.get_transfer_time(part.byte_count) + part.reverse_s
         return (now - part.released_at) / (SCHEDULING_DELAY_S + self._round_trip.get_value(0.0) + transfer_s)
 
-    def _handle_delivery(self, lane: _Lane, is_delayed: bool) -> None:
-        now, budget, was_full = self.pacer.get_time(), self.pacer.budget, self._is_full(lane)
-        part = lane.remove_part(now)
+    def _handle_delivery(self, direction: _DirectionState, is_delayed: bool) -> None:
+        now, budget, was_full = self.pacer.get_time(), self.pacer.budget, self._is_full(direction)
+        part = direction.remove_part(now)
         budget.add_delivery(part.byte_count)
         if is_delayed:
             self._max_part_count = max(self._max_part_count, COMPUTING_PARTS_IN_TRANSIT)
         else:
-            budget.add_latency(now - part.released_at, self._get_latency_ratio(now, lane, part))
-            own_ratio = self._get_latency_ratio(now - budget.get_delay(), lane, part)
+            budget.add_latency(now - part.released_at, self._get_latency_ratio(now, direction, part))
+            own_ratio = self._get_latency_ratio(now - budget.get_delay(), direction, part)
             if own_ratio > TARGET_LATENCY_RATIO:
                 self._max_part_count = max(self._max_part_count - 0.25, MIN_PARTS_IN_TRANSIT)
             elif was_full and own_ratio < GROWTH_LATENCY_RATIO:

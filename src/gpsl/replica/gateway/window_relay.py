@@ -63,7 +63,7 @@ class WindowRelay:
             window.shape.layout.label.row_bytes,
         )
         part_bytes = max(wire.MAX_PART_BYTES, activation_bytes, window.shape.sum_bytes)
-        window.set_holes(batch.hole_offsets)
+        window.set_substituted_rows(batch.substituted_row_offsets)
         for assignment in batch.assignments:
             client, positions, offsets = assignment.client, assignment.positions, assignment.offsets
             if (peer := self._find_session(client)) is None:
@@ -121,7 +121,7 @@ class WindowRelay:
 
     def revise_window(self, command: local.ReviseWindow, sessions: Mapping[int, Peer]) -> None:
         if window := self._windows.get(command.span_offset):
-            window.set_holes(command.hole_offsets)
+            window.set_substituted_rows(command.substituted_row_offsets)
         for client in sessions.keys() & command.clients:
             sessions[client].outstanding.pop(command.window, None)
 

@@ -52,16 +52,16 @@ class GatewayWindow:
         self.shape = span.shape
         self._buffer: WindowBuffer | None = WindowBuffer(memory, span)
         self._memory = memory
-        self._is_hole: Array | None = None
+        self._is_substituted: Array | None = None
         self._written_revisions: dict[int, int] = {}
         self._training_pass: int | None = None
         self._added_clients: set[int] = set()
 
-    def set_holes(self, hole_offsets: bytes) -> None:
-        self._is_hole = None
-        if hole_offsets:
-            self._is_hole = np.zeros(self.shape.row_count, bool)
-            self._is_hole[np.frombuffer(hole_offsets, INDEX_DTYPE)] = True
+    def set_substituted_rows(self, substituted_row_offsets: bytes) -> None:
+        self._is_substituted = None
+        if substituted_row_offsets:
+            self._is_substituted = np.zeros(self.shape.row_count, bool)
+            self._is_substituted[np.frombuffer(substituted_row_offsets, INDEX_DTYPE)] = True
 
     def begin_backward(self, batch: BackwardBatch) -> None:
         if self._buffer and batch.training_pass != self._training_pass:
@@ -105,7 +105,7 @@ class GatewayWindow:
             if self._buffer is None:
                 return
             rows = self._buffer.activation_gradients.take(offsets[start : start + part_rows], axis=0)
-            if self._is_hole is not None:
+            if self._is_substituted is not None:
                 rows[self._find_moved_rows(request, start, len(rows))] = 0
             if not is_finite(part := rows.reshape(-1).data, row_type):
                 request.has_finite_gradients = False
@@ -129,13 +129,15 @@ class GatewayWindow:
 
     def _find_moved_rows(self, request: OpenRequest, start: int, row_count: int) -> Array:
         """Return the indices, counted from `start`, of the request's own slots that are holes."""
-        assert self._is_hole is not None
+        assert self._is_substituted is not None
         own_offsets = request.offsets[: len(request.offsets) - request.substitute_count]
-        return np.flatnonzero(self._is_hole[own_offsets[start : start + row_count]])
+        return np.flatnonzero(self._is_substituted[own_offsets[start : start + row_count]])
 
     def _select_used_rows(self, request: OpenRequest, start: int, rows: Bytes) -> tuple[Array, Bytes]:
         offsets = request.offsets[start : start + len(rows)]
-        if self._is_hole is not None and len(moved_rows := self._find_moved_rows(request, start, len(rows))):
+        if self._is_substituted is not None and len(
+            moved_rows := self._find_moved_rows(request, start, len(rows))
+        ):
             return np.delete(offsets, moved_rows), np.delete(rows, moved_rows, axis=0)
         return offsets, rows
 

@@ -87,17 +87,17 @@ class ForwardBatch(Message):
     """If False, the rows are in use, and the request only prepares a new session for the backward phase."""
     is_paced: bool = False
     """Whether the window's transfers go through `gpsl.replica.gateway.pacing`."""
-    hole_offsets: bytes = b""
+    substituted_row_offsets: bytes = b""
     """The uint32 offsets of the rows that only substitutes may fill."""
 
 
 class ReviseWindow(Message):
-    """Cancels the requests of `clients` for a window, and replaces its `hole_offsets`."""
+    """Cancels the requests of `clients` for a window, and replaces its `substituted_row_offsets`."""
 
     window: int
     span_offset: int
     clients: list[int]
-    hole_offsets: bytes
+    substituted_row_offsets: bytes
 
 
 class BackwardBatch(Message):

@@ -71,7 +71,7 @@ class TaskCheck:
                     model.preserve_shared_state(),
                     mark_descriptors(),
                 ):
-                    middle_state, expected = yield from self._train_plainly(
+                    middle_state, expected = yield from self._train_reference_model(
                         model, initial_state, row_count, losses
                     )
             except ClientParameterError:
@@ -119,7 +119,7 @@ class TaskCheck:
                         return
                 raise
 
-    def _train_plainly(
+    def _train_reference_model(
         self, source: SplitModel, initial_state: memoryview, row_count: int, losses: _Results
     ) -> Generator[None, None, tuple[memoryview, _Results]]:
         """Add each completed step to `losses`. Return the middle state, and the results after it."""

@@ -12,7 +12,7 @@ from gpsl.ledger.run_state import RunState
 from gpsl.protocol.client_messages import Inventory, InventoryRequest, SplitContext
 from gpsl.replica.coordinator.membership.sessions import Sessions
 from gpsl.sampling.draws import MAX_POOL_SAMPLES, draw_head_slots
-from gpsl.sampling.schedule import Selection
+from gpsl.sampling.sampler import Selection
 
 _ENCODED_INDEX_BYTES = 5
 

@@ -18,7 +18,7 @@ from gpsl.replica.coordinator.epoch.recorder import InventoryRecorder
 from gpsl.replica.coordinator.membership.sessions import Sessions
 from gpsl.sampling.permutation import build_sample_order, find_head_ranks
 from gpsl.sampling.ranks import convert_positions_to_ranks
-from gpsl.sampling.schedule import Selection
+from gpsl.sampling.sampler import Selection
 
 
 class RecordedRound(InventoryRound):
@@ -64,11 +64,11 @@ class RecordedRound(InventoryRound):
         return True
 
     def build_opening(self, roster_size: int) -> OpenEpoch:
-        opening = super().build_opening(roster_size)
-        for client, allocation in enumerate(opening.allocations):
+        pending_epoch = super().build_opening(roster_size)
+        for client, allocation in enumerate(pending_epoch.allocations):
             if allocation and (recorded := self._recorder.run.get_inventory(client, self._epoch)):
-                opening.allocations[client] = _add_head_ranks(allocation, recorded)
-        return opening
+                pending_epoch.allocations[client] = _add_head_ranks(allocation, recorded)
+        return pending_epoch
 
     def _request_inventory(self, client: int) -> None:
         if not self.adopt_inventory(client):
@@ -119,8 +119,8 @@ class RecordedRound(InventoryRound):
 
 def list_head_indices(run: RunState, client: int, positions: list[int]) -> tuple[int, ...]:
     """Return the sample indices of `positions` in the pending epoch's head, if the ledger needs them."""
-    assert run.opening
-    head, recorded = run.opening.allocations[client], run.get_inventory(client, run.opening.epoch)
+    assert run.pending_epoch
+    head, recorded = run.pending_epoch.allocations[client], run.get_inventory(client, run.pending_epoch.epoch)
     if head is None or recorded is None or not run.records_inventories:
         return ()
     order = [index for index, _ in recorded.head_candidates if index not in head.excluded]

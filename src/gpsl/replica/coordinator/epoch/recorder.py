@@ -38,9 +38,9 @@ class InventoryRecorder:
             return
         tail_count = head_count = 0
         if epoch:
-            sample_count = previous.sample_count if previous else run.holdings.get(client, 0)
+            sample_count = previous.sample_count if previous else run.max_sample_counts.get(client, 0)
             pool_size = (
-                int(run.epoch.schedule.sample_counts.sum())
+                int(run.epoch.sampler.sample_counts.sum())
                 if run.epoch
                 else run.estimate_pool_size() // _POOL_MARGIN
             )
@@ -48,7 +48,7 @@ class InventoryRecorder:
             # A client without a tail need not have the previous list any more.
             is_next = epoch == run.next_epoch_index
             if previous and not (
-                run.epoch and is_next and not run.epoch.schedule.get_remaining_counts()[client]
+                run.epoch and is_next and not run.epoch.sampler.get_remaining_counts()[client]
             ):
                 tail_count = min(max(head_count, min_tail_count), sample_count)
         context = build_split_context(run, client, run.step_count)
@@ -128,7 +128,7 @@ class InventoryRecorder:
     def _is_recordable(self, client: int, epoch: int) -> bool:
         run = self.run
         return (
-            bool(run.opening) <= epoch - run.next_epoch_index <= len(run.inventories.get(client, ()))
+            bool(run.pending_epoch) <= epoch - run.next_epoch_index <= len(run.inventories.get(client, ()))
             and not run.is_epoch_provisional
         )
 

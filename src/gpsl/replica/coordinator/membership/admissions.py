@@ -120,9 +120,12 @@ class Admissions:
         assert run.epoch and run.initialization
         if inventory.layout != run.initialization.layout and sample_count:
             return describe_layout_mismatch(inventory, run.initialization.layout)
-        if check_admission(run, client, sample_count) or (run.holdings.get(client) and not sample_count):
-            return f"it lists only {sample_count} of the {run.holdings[client]} samples that it had reported"
-        max_count = min(MAX_ADMITTED_SAMPLES, MAX_POOL_SAMPLES - int(run.epoch.schedule.sample_counts.sum()))
+        if check_admission(run, client, sample_count) or (
+            run.max_sample_counts.get(client) and not sample_count
+        ):
+            max_count = run.max_sample_counts[client]
+            return f"it lists only {sample_count} of the {max_count} samples that it had reported"
+        max_count = min(MAX_ADMITTED_SAMPLES, MAX_POOL_SAMPLES - int(run.epoch.sampler.sample_counts.sum()))
         if sample_count > max_count:
             return f"it has {sample_count} samples, but at most {max_count} can enter this epoch"
         return ""
@@ -147,7 +150,7 @@ class Admissions:
         return (
             client < len(run.epoch.allocations)
             and run.accepts_returns
-            and not run.opening
+            and not run.pending_epoch
             and not is_excluded_by_operator(departure)
             and (departure.may_return or (run.epoch.index, client) not in self._membership.boundary_failures)
         )

@@ -53,12 +53,12 @@ class Deferrals:
     def _propose_deferral(self, clients: list[int]) -> None:
         if clients:
             self._last_deferrals |= {client: self._get_progress(client) for client in clients}
-            self._changes.propose_change(DeferClients(clients, self._changes.build_withdrawal()))
+            self._changes.propose_change(DeferClients(clients, self._changes.build_invalidated_range()))
 
     def _find_due_clients(
         self, suspects: list[int], connecting_clients: set[int], timers: ClientTimers
     ) -> list[int]:
-        if (run := self._run).opening or run.is_finished:
+        if (run := self._run).pending_epoch or run.is_finished:
             return []
         clients = [
             client for client in suspects if self._is_due(client, client in connecting_clients, timers)
@@ -78,9 +78,9 @@ class Deferrals:
             return False
         row_count = (run.list_planned_steps()[1] - run.step_count) * run.settings.training.batch_size
         has_progressed = self._last_deferrals.get(client) != self._get_progress(client)
-        return has_progressed and may_defer_client(run.epoch.schedule, client, row_count)
+        return has_progressed and may_defer_client(run.epoch.sampler, client, row_count)
 
     def _get_progress(self, client: int) -> tuple[int, int]:
         assert self._run.epoch
-        used_counts = self._run.epoch.schedule.used_counts
+        used_counts = self._run.epoch.sampler.used_counts
         return self._run.epoch.index, int(used_counts[client])

@@ -73,10 +73,10 @@ class Membership:
         ]
 
     def report_sample_count(self, client: int, sample_count: int) -> None:
-        if sample_count > self._unrecorded_counts.get(client, self._run.holdings.get(client, -1)):
+        if sample_count > self._unrecorded_counts.get(client, self._run.max_sample_counts.get(client, -1)):
             self._unrecorded_counts[client] = sample_count
 
-    def record_holdings(self) -> None:
+    def record_max_sample_counts(self) -> None:
         if counts := self._unrecorded_counts:
             self._unrecorded_counts = {}
             self._proposer.propose(commands.RecordHoldings(counts))
@@ -95,11 +95,11 @@ class Membership:
         request_id: bytes = b"",
     ) -> None:
         """Call it as a `RowChanges` action. `sample_counts` has the current inventory round's answers."""
-        self.record_holdings()
+        self.record_max_sample_counts()
         run, departures = self._run, []
         for client, reason in sorted(reasons.items()):
-            if run.opening and reason in (*commands.TIMEOUT_REASONS, "accepted"):
-                self.boundary_failures.add((run.opening.epoch, client))
+            if run.pending_epoch and reason in (*commands.TIMEOUT_REASONS, "accepted"):
+                self.boundary_failures.add((run.pending_epoch.epoch, client))
             may_return, detail = self._may_return(client, reason), self.problems.get(client, "")
             departures.append(
                 build_departure(run, client, reason, may_return, detail, sample_counts.get(client))
@@ -108,7 +108,9 @@ class Membership:
             if reason in ("no_contact", "accepted"):
                 self.presence.offline_clients.add(client)
         self._changes.propose_change(
-            commands.DepartClients(departures, self._changes.build_withdrawal(), request_id=request_id),
+            commands.DepartClients(
+                departures, self._changes.build_invalidated_range(), request_id=request_id
+            ),
             operator,
         )
         for client in reasons:
@@ -206,7 +208,7 @@ class Membership:
         needed_clients = set(awaited_clients or ())
         if run.epoch:
             needed_clients.update(
-                np.flatnonzero(run.epoch.schedule.get_remaining_counts()).tolist(), run.deferrals
+                np.flatnonzero(run.epoch.sampler.get_remaining_counts()).tolist(), run.deferrals
             )
         timeouts = self.timers.find_timeouts(needed_clients, SUSPECT_FRACTION * timeout_s)
         if owes_rows:
@@ -311,10 +313,10 @@ def build_departure(
 ) -> commands.Departure:
     is_member = run.epoch is not None and run.epoch.get_allocation(client) is not None
     has_samples = is_member and client not in run.departures
-    dropped_samples = int(run.epoch.schedule.get_unused_counts()[client]) if run.epoch and has_samples else 0
+    dropped_samples = int(run.epoch.sampler.get_unused_counts()[client]) if run.epoch and has_samples else 0
     last_known_count = None
-    if sample_count is None and client not in run.holdings:
-        last_known_count = run.earlier_holdings.get(client)
+    if sample_count is None and client not in run.max_sample_counts:
+        last_known_count = run.earlier_max_sample_counts.get(client)
         detail = detail or (
             "its sample count is unknown"
             if last_known_count is None

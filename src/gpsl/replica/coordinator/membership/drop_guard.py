@@ -32,7 +32,7 @@ class GuardedLoss(NamedTuple):
 
     reason: str
     absent_clients: Collection[int] = ()
-    shortfalls: Mapping[int, int] = {}
+    missing_sample_counts: Mapping[int, int] = {}
     unreadable_clients: Collection[int] = ()
     """The clients whose further unreadable samples may not be dropped."""
     sealed_attempt: int = 0
@@ -60,12 +60,12 @@ def check_opening(
     if run.next_epoch_index == run.settings.training.epochs:
         return check_departures(run, departing_clients)
     absent_clients = (_find_absent_clients(run) - sample_counts.keys()) | set(departing_clients)
-    return _check_loss(run, run.holdings, sample_counts, absent_clients, {})
+    return _check_loss(run, run.max_sample_counts, sample_counts, absent_clients, {})
 
 
 def check_admission(run: RunState, client: int, sample_count: int) -> GuardedLoss | None:
     """Return the loss if `client` may not enter the current epoch with a list of `sample_count` samples."""
-    if sample_count >= run.holdings.get(client, 0):
+    if sample_count >= run.max_sample_counts.get(client, 0):
         return None
     return _check_current_epoch(run, (), {}, {client: sample_count})
 
@@ -89,24 +89,31 @@ def _check_current_epoch(
 ) -> GuardedLoss | None:
     absent_clients, epoch = _find_absent_clients(run), run.epoch
     if epoch is None or run.is_epoch_provisional:
-        expected_counts = {c: count for c, count in run.holdings.items() if c not in run.departures}
-        return _check_loss(run, run.holdings, expected_counts, absent_clients.union(departing_clients), {})
+        expected_counts = {c: count for c, count in run.max_sample_counts.items() if c not in run.departures}
+        return _check_loss(
+            run, run.max_sample_counts, expected_counts, absent_clients.union(departing_clients), {}
+        )
     # Samples and clients that were reported after the epoch began enter the next one, so this one lacks none.
-    holdings = {
+    max_sample_counts = {
         client: count
-        for client, count in enumerate(epoch.holdings.tolist())
-        if client in run.holdings and (count or epoch.allocations[client] or not run.holdings[client])
+        for client, count in enumerate(epoch.max_sample_counts.tolist())
+        if client in run.max_sample_counts
+        and (count or epoch.allocations[client] or not run.max_sample_counts[client])
     }
-    absent_clients = (absent_clients & holdings.keys()).union(departing_clients) - admitted_counts.keys()
+    absent_clients = (absent_clients & max_sample_counts.keys()).union(
+        departing_clients
+    ) - admitted_counts.keys()
     total_counts = Counter(unreadable_counts)
     total_counts.update(run.get_unreadable_counts())
     sample_counts = get_sample_counts(epoch.allocations) | dict(admitted_counts)
-    return _check_loss(run, run.holdings | holdings, sample_counts, absent_clients, total_counts, epoch)
+    return _check_loss(
+        run, run.max_sample_counts | max_sample_counts, sample_counts, absent_clients, total_counts, epoch
+    )
 
 
 def _check_loss(
     run: RunState,
-    known_holdings: Mapping[int, int],
+    known_sample_counts: Mapping[int, int],
     sample_counts: Mapping[int, int],
     absent_clients: set[int],
     unreadable_counts: Mapping[int, int],
@@ -114,40 +121,44 @@ def _check_loss(
 ) -> GuardedLoss | None:
     """`sample_counts` has the epoch's members."""
     fraction = run.settings.cluster.max_drop_fraction
-    holdings = {client: known_holdings[client] for client in absent_clients & known_holdings.keys()}
-    holdings |= {client: max(count, known_holdings.get(client, 0)) for client, count in sample_counts.items()}
-    shortfalls = {
-        client: holdings[client] - count
-        for client, count in sample_counts.items()
-        if count < holdings[client] and client not in absent_clients
+    max_sample_counts = {
+        client: known_sample_counts[client] for client in absent_clients & known_sample_counts.keys()
     }
-    missing = _subtract_accepted(shortfalls, run.accepted_shortfalls)
+    max_sample_counts |= {
+        client: max(count, known_sample_counts.get(client, 0)) for client, count in sample_counts.items()
+    }
+    missing_sample_counts = {
+        client: max_sample_counts[client] - count
+        for client, count in sample_counts.items()
+        if count < max_sample_counts[client] and client not in absent_clients
+    }
+    missing = _subtract_accepted(missing_sample_counts, run.accepted_missing_counts)
     unreadable = _subtract_accepted(
         {c: n for c, n in unreadable_counts.items() if c not in absent_clients and c not in run.departures},
         run.accepted_unreadable_counts,
     )
-    absent_count = sum(holdings.get(client, 0) for client in absent_clients)
+    absent_count = sum(max_sample_counts.get(client, 0) for client in absent_clients)
     missed_count = 0
     if epoch:
         returned_count = sum(n for c, n in epoch.guarded_missed_counts.items() if c not in absent_clients)
-        used_count = sum(
-            int(epoch.schedule.used_counts[c]) for c in absent_clients if epoch.get_allocation(c)
-        )
+        used_count = sum(int(epoch.sampler.used_counts[c]) for c in absent_clients if epoch.get_allocation(c))
         if returned_count > used_count:  # The true loss then exceeds the absent clients' holdings.
             absent_count, missed_count = absent_count - used_count, returned_count
     lost_count = absent_count + missed_count + missing.total() + unreadable.total()
-    pool_size = sum(holdings.values())
-    affected_count = len(absent_clients) + sum(n > fraction * holdings[c] for c, n in missing.items())
+    pool_size = sum(max_sample_counts.values())
+    affected_count = len(absent_clients) + sum(
+        n > fraction * max_sample_counts[c] for c, n in missing.items()
+    )
     excessive = [
-        (count, holdings[client])
+        (count, max_sample_counts[client])
         for client, count in unreadable.items()
-        if count > max(ALLOWED_UNREADABLE_SAMPLES, fraction * holdings[client])
+        if count > max(ALLOWED_UNREADABLE_SAMPLES, fraction * max_sample_counts[client])
     ]
 
     limit = f"which exceeds max_drop_fraction = {fraction}"
-    if unknown_count := len(absent_clients - holdings.keys()):
+    if unknown_count := len(absent_clients - max_sample_counts.keys()):
         reason = f"no sample count is known for {unknown_count} of the clients that do not answer"
-    elif exceeds_drop_fraction(fraction, affected_count, len(holdings), lost_count, pool_size):
+    elif exceeds_drop_fraction(fraction, affected_count, len(max_sample_counts), lost_count, pool_size):
         causes = {
             "of absent clients": absent_count,
             "missed by returned clients": missed_count,
@@ -155,7 +166,7 @@ def _check_loss(
             "unreadable": unreadable.total(),
         }
         details = ", ".join(f"{count} {cause}" for cause, count in causes.items() if count)
-        clients = f"{affected_count} of {len(holdings)} clients with " if affected_count else ""
+        clients = f"{affected_count} of {len(max_sample_counts)} clients with " if affected_count else ""
         reason = f"{clients}{lost_count} of {pool_size} samples would be lost"
         reason += f"{details and f' ({details})'}, {limit}"
     elif excessive:
@@ -165,7 +176,7 @@ def _check_loss(
     return GuardedLoss(
         f"drop guard: {reason}; training waits until that changes, or for `gpsl run accept-loss`",
         sorted(absent_clients),
-        {client: shortfalls[client] for client in missing},
+        {client: missing_sample_counts[client] for client in missing},
     )
 
 

@@ -146,7 +146,7 @@ class SampleReports:
             pipeline.requests.repeat_requests(client)
         return {client: client not in released_clients for client in clients}
 
-    def judge_burst(self, window: Window | None, client: int, burst: Burst, now: float) -> bool:
+    def classify_burst(self, window: Window | None, client: int, burst: Burst, now: float) -> bool:
         """Return whether the unreadable samples may be dropped. If they may be an outage, hold `window`."""
         if not self._is_outage(window, client, burst):
             return True
@@ -165,7 +165,7 @@ class SampleReports:
         run = self._run
         keys = [(window.spec.window, positions[row]) for row in event.rows]
         is_confirmed = self._arbiter.confirm_unreadable_samples(client, keys)
-        if not self.judge_burst(window, client, event, now):
+        if not self.classify_burst(window, client, event, now):
             return
         if (seals := self._changes.seals).is_exposed(window.spec.window):
             self._report_problem(client, f"a sealed sample is unreadable ({event.detail})", is_outage=True)
@@ -180,7 +180,7 @@ class SampleReports:
             held = _HeldReport(window, window.state, now, is_outage=False, awaits_evaluation=True)
             self._held[client, window.spec.window] = held  # No progress: earlier work may need the client.
             return
-        head_allocation = run.opening.allocations[client] if run.opening else None
+        head_allocation = run.pending_epoch.allocations[client] if run.pending_epoch else None
         tail_count = len(positions) - (head_allocation.head_count if head_allocation else 0)
         samples = {(window, client, positions[row]): event.detail for row in event.rows if row < tail_count}
         counts = Counter(other for other, _ in {key[1:] for key in self.errors | samples})
@@ -240,17 +240,17 @@ class SampleReports:
         for (window, client, position), detail in self.errors.items():
             if (
                 run.epoch
-                and run.epoch.schedule.is_active[client]
+                and run.epoch.sampler.is_active[client]
                 and window.spec.window >= run.window_count  # Or else a repeated request has read the sample.
                 and window.needs_sample(client, position)
-                and not run.epoch.schedule.is_unreadable(client, position)
+                and not run.epoch.sampler.is_unreadable(client, position)
             ):
                 groups.setdefault((client, detail), set()).add(position)
         self.errors, self._head_error = {}, None
         for (client, detail), positions in sorted(groups.items()):
             command = DropSamples(client, run.step_count, sorted(positions), detail, is_substituted=True)
             self._changes.propose_change(command, first_window=first_window)
-        if head_error and run.opening:
+        if head_error and run.pending_epoch:
             self._changes.propose_change(head_error)
 
     def _is_outage(self, window: Window | None, client: int, event: Burst) -> bool:

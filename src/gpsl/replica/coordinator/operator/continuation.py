@@ -23,7 +23,7 @@ from gpsl.ledger.run_state import RunState
 from gpsl.ledger.transitions import apply_run_command
 from gpsl.protocol import operator_messages as api
 from gpsl.sampling.deferral import can_restore_slots
-from gpsl.sampling.schedule import Selection, rank_occurrences
+from gpsl.sampling.sampler import Selection, rank_occurrences
 from gpsl.schedule.windows import MAX_TOTAL_STEPS, check_total_steps
 
 
@@ -60,7 +60,10 @@ def plan_continuation(
 def extend_horizon(run: RunState, admission: AdmitClient) -> AdmitClient:
     """Return `admission` with a horizon that covers its client."""
     run = replace(
-        run, epoch=copy.deepcopy(run.epoch), departures={**run.departures}, holdings={**run.holdings}
+        run,
+        epoch=copy.deepcopy(run.epoch),
+        departures={**run.departures},
+        max_sample_counts={**run.max_sample_counts},
     )
     apply_run_command(run, admission, b"")
     return replace(admission, total_steps=compute_return_horizon(run, admission.client))
@@ -71,46 +74,51 @@ def compute_return_horizon(run: RunState, client: int) -> int | None:
     assert run.epoch
     if client not in run.departures:
         return None
-    schedule = run.epoch.schedule
+    sampler = run.epoch.sampler
     counts = get_sample_counts(run.epoch.allocations)
     members = [member for member in counts if member == client or member not in run.departures]
     later_epoch_count = run.settings.training.epochs - 1 - run.epoch.index
     sample_count = later_epoch_count * sum(counts[member] for member in members)
-    sample_count += int(schedule.get_unused_counts()[members].sum())
-    if not can_restore_slots(schedule, client):
-        sample_count -= schedule.count_missed_samples(client)
+    sample_count += int(sampler.get_unused_counts()[members].sum())
+    if not can_restore_slots(sampler, client):
+        sample_count -= sampler.count_missed_samples(client)
     return _compute_longer_horizon(run, sample_count)
 
 
 def select_borrowed_samples(run: RunState) -> Selection:
     assert run.epoch
-    used_counts = run.epoch.schedule.used_counts
+    used_counts = run.epoch.sampler.used_counts
     clients = np.repeat(np.arange(len(used_counts)), used_counts)
-    return Selection(clients, rank_occurrences(clients), run.epoch.schedule.cursor)
+    return Selection(clients, rank_occurrences(clients), run.epoch.sampler.cursor)
 
 
-def adapt_opening(run: RunState, opening: OpenEpoch) -> OpenEpoch | ReopenEpoch:
-    """Return the entry for `opening`, with the horizon that a continuation or an entering client needs."""
-    command: OpenEpoch | ReopenEpoch = opening
+def adapt_opening(run: RunState, pending_epoch: OpenEpoch) -> OpenEpoch | ReopenEpoch:
+    """Return the entry for `pending_epoch`, with the horizon of a continuation or an entering client."""
+    command: OpenEpoch | ReopenEpoch = pending_epoch
     training, sample_count = run.settings.training, run.get_remaining_samples()
     if run.epoch and run.is_epoch_provisional:
         command = ReopenEpoch(
             [
                 new and _keep_head(new, run.epoch.get_allocation(c))
-                for c, new in enumerate(opening.allocations)
+                for c, new in enumerate(pending_epoch.allocations)
             ],
-            split_summaries=opening.split_summaries,
+            split_summaries=pending_epoch.split_summaries,
         )
         sample_count = -sum(allocation.head_count for allocation in command.allocations if allocation)
-    members = get_sample_counts(opening.allocations)
-    sample_count += (training.epochs - opening.epoch) * sum(members.values())
+    members = get_sample_counts(pending_epoch.allocations)
+    sample_count += (training.epochs - pending_epoch.epoch) * sum(members.values())
     if run.rate_change and run.rate_change.previous_total_steps != run.total_steps:
         return replace(command, total_steps=_count_total_steps(run, sample_count, training.max_steps))
-    if run.epoch is None or command is not opening or opening.epoch >= training.epochs or run.sealed_windows:
+    if (
+        run.epoch is None
+        or command is not pending_epoch
+        or pending_epoch.epoch >= training.epochs
+        or run.sealed_windows
+    ):
         return command
     if all(run.epoch.get_allocation(client) and client not in run.departures for client in members):
-        return opening
-    return replace(opening, extended_total_steps=_compute_longer_horizon(run, sample_count))
+        return pending_epoch
+    return replace(pending_epoch, extended_total_steps=_compute_longer_horizon(run, sample_count))
 
 
 def _compute_longer_horizon(run: RunState, remaining_samples: int) -> int | None:
@@ -124,18 +132,18 @@ def _estimate_remaining_samples(run: RunState, epochs: int, departing_clients: s
     """The departures of `departing_clients` directly follow the continuation."""
     assert run.epoch
     later_samples = (epochs - 1 - run.epoch.index) * _estimate_pool_size(run, departing_clients)
-    schedule = run.epoch.schedule
-    clients = {*np.flatnonzero(schedule.is_active).tolist(), *run.deferrals} - departing_clients
-    return int(schedule.get_unused_counts()[list(clients)].sum()) + later_samples
+    sampler = run.epoch.sampler
+    clients = {*np.flatnonzero(sampler.is_active).tolist(), *run.deferrals} - departing_clients
+    return int(sampler.get_unused_counts()[list(clients)].sum()) + later_samples
 
 
 def _estimate_pool_size(run: RunState, departing_clients: set[int]) -> int:
     """Count the samples of the clients that a later epoch is expected to have."""
     assert run.epoch
-    counts = run.holdings | get_sample_counts(run.epoch.allocations)
+    counts = run.max_sample_counts | get_sample_counts(run.epoch.allocations)
     absent = {c for c, d in run.departures.items() if d.implies_offline or d.is_exclusion}
-    if run.opening:
-        next_counts = get_sample_counts(run.opening.allocations)
+    if run.pending_epoch:
+        next_counts = get_sample_counts(run.pending_epoch.allocations)
         counts, absent = counts | next_counts, absent - next_counts.keys()
     return sum(counts[client] for client in counts.keys() - absent - departing_clients) or sum(
         counts.values()

@@ -25,7 +25,7 @@ from gpsl.replica.coordinator.step.inherited_seals import (
     get_last_sealed_step,
     has_inherited_seals,
 )
-from gpsl.replica.coordinator.step.row_changes import build_withdrawal
+from gpsl.replica.coordinator.step.row_changes import build_invalidated_range
 from gpsl.replica.coordinator.step.seals import count_unchanged_windows, plan_discard
 from gpsl.replica.messages.gateway_messages import StartRunWithBlobs
 from gpsl.settings import RunSettings, check_cluster_changes, derive_order_seed
@@ -67,7 +67,7 @@ def _count_kept_windows(run: RunState, clients: list[int]) -> int:
     if not clients:
         return len(run.sealed_windows)
     departures = [build_departure(run, client, "operator", False) for client in clients]
-    return count_unchanged_windows(run, commands.DepartClients(departures, build_withdrawal(run)))
+    return count_unchanged_windows(run, commands.DepartClients(departures, build_invalidated_range(run)))
 
 
 def _discard_sealed_windows(
@@ -106,10 +106,12 @@ def _exclude_clients(
         raise build_discard_error(run, "this drop", alternative)
     _discard_sealed_windows(clients, operator, proposer, run_leader)
     if run_leader:
-        run_leader.membership.record_holdings()
+        run_leader.membership.record_max_sample_counts()
     if departures := [build_departure(run, c, reason, False) for c in clients]:
-        withdrawal = run_leader.changes.build_withdrawal() if run_leader else build_withdrawal(run)
-        command = commands.DepartClients(departures, withdrawal, request_id=request_id)
+        invalidated_range = (
+            run_leader.changes.build_invalidated_range() if run_leader else build_invalidated_range(run)
+        )
+        command = commands.DepartClients(departures, invalidated_range, request_id=request_id)
         _propose_row_change(command, operator, proposer, run_leader)
 
 
@@ -258,7 +260,7 @@ def exclude_revoked_clients(proposer: Proposer, run_leader: RunLeader | None) ->
     state = proposer.proposed
     if (run := state.run) is None or run.is_finished:
         return
-    clients = [c for c in sorted({*run.holdings, *run.departures}) if not state.clients[c].serials]
+    clients = [c for c in sorted({*run.max_sample_counts, *run.departures}) if not state.clients[c].serials]
     if clients := [c for c in clients if not is_excluded_by_operator(run.departures.get(c))]:
         _exclude_clients(clients, "revoked", "", proposer, run_leader)
 
@@ -269,7 +271,7 @@ def depart_leaving_clients(proposer: Proposer, run_leader: RunLeader | None) -> 
     if run and run.leaving_clients and not (run.is_finished or run.sealed_windows):
         departures = [build_departure(run, c, "announced", True) for c in sorted(run.leaving_clients)]
         _propose_row_change(
-            commands.DepartClients(departures, build_withdrawal(run)), "", proposer, run_leader
+            commands.DepartClients(departures, build_invalidated_range(run)), "", proposer, run_leader
         )
 
 
@@ -279,17 +281,21 @@ def _accept_loss(request: api.AcceptLoss, operator: str, proposer: Proposer, run
     absent_clients = _find_clients(proposer, loss.absent_clients)
     run_leader.changes.discard_sealed_windows(loss.sealed_attempt, operator)
     _discard_sealed_windows(absent_clients, operator, proposer, run_leader)
-    shortfalls = {_find_clients(proposer, [name])[0]: count for name, count in loss.shortfalls.items()}
+    missing_sample_counts = {
+        _find_clients(proposer, [name])[0]: count for name, count in loss.missing_sample_counts.items()
+    }
     # How many more samples the held clients cannot read is known only at the end of the epoch.
-    held_counts = {c: run.holdings.get(c, 0) for c in _find_clients(proposer, loss.unreadable_clients)}
+    held_counts = {
+        c: run.max_sample_counts.get(c, 0) for c in _find_clients(proposer, loss.unreadable_clients)
+    }
     departing_clients = [
         c for c in absent_clients if run.is_present(c) or run.departures[c].reason in commands.GUARDED_REASONS
     ]
-    if shortfalls or held_counts or departing_clients:
+    if missing_sample_counts or held_counts or departing_clients:
         counts = Counter(run.accepted_unreadable_counts) | Counter(run.get_unreadable_counts())
-        unreadable_counts = dict(counts) | held_counts if shortfalls or held_counts else {}
+        unreadable_counts = dict(counts) | held_counts if missing_sample_counts or held_counts else {}
         request_id = b"" if departing_clients else request.request_id  # Only the last entry may carry it.
-        acceptance = commands.AcceptLoss(shortfalls, unreadable_counts, request_id=request_id)
+        acceptance = commands.AcceptLoss(missing_sample_counts, unreadable_counts, request_id=request_id)
         proposer.propose(acceptance, operator=operator)
     if departing_clients:
         sample_counts = inventory.get_sample_counts() if inventory else {}

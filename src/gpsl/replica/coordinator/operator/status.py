@@ -53,7 +53,9 @@ def build_run_status(state: ClusterState, run: RunState, is_off_hours: bool) -> 
         epoch_losses=losses,
         early_stopping=run.early_stopping
         and msgspec.structs.replace(run.early_stopping, best_evaluation=None, ranking=None),
-        empty_clients=[state.clients[client].name for client, count in run.holdings.items() if not count],
+        empty_clients=[
+            state.clients[client].name for client, count in run.max_sample_counts.items() if not count
+        ],
         learning_rate_factor=run.learning_rate_factor,
         predecessor=run.predecessor,
         checkpoint_steps=[checkpoint.step for checkpoint in run.checkpoints],
@@ -84,8 +86,10 @@ def build_leader_status(state: ClusterState, leader: RunLeader, has_validation: 
     ]
     conflicts = dict.fromkeys(leader.arbiter.get_conflicting_clients(), wire.SECOND_PROCESS_DETAIL)
     problems = leader.membership.problems | conflicts
-    holdings = np.array(list(state.run.holdings.values()))
-    length = RunLength(state.run.settings.training.batch_size, int(holdings.sum()), state.run.total_steps)
+    max_sample_counts = np.array(list(state.run.max_sample_counts.values()))
+    length = RunLength(
+        state.run.settings.training.batch_size, int(max_sample_counts.sum()), state.run.total_steps
+    )
     return api.LeaderStatus(
         connected_clients=len(leader.sessions),
         awaited_count=len(awaited_clients),
@@ -106,7 +110,7 @@ def build_leader_status(state: ClusterState, leader: RunLeader, has_validation: 
             for client, activity in commands.rank_activities(leader.activity.get_totals(), MAX_LISTED_CLIENTS)
         ],
         resumes_at=leader.resumes_at,
-        speed=leader.speed_meter.estimate_speed(length, holdings),
+        speed=leader.speed_meter.estimate_speed(length, max_sample_counts),
         prefetch=_build_prefetch_status(leader, names),
     )
 
@@ -192,7 +196,7 @@ def describe_command(
         case commands.DeferClients():
             for client in command.clients:
                 name = state.clients[client].name
-                yield f"client {name!r} is deferred after step {command.withdrawal.step}"
+                yield f"client {name!r} is deferred after step {command.invalidated_range.step}"
         case commands.DiscardSealedWindows():
             yield (
                 f"{command.sample_count} samples dropped after step {command.step}, because their gradient "
@@ -213,14 +217,14 @@ def describe_command(
                 f"({command.detail}); dropped after step {command.step}"
             )
         case commands.AcceptLoss():
-            for client in sorted(command.shortfalls | command.unreadable_counts):
+            for client in sorted(command.missing_sample_counts | command.unreadable_counts):
                 yield f"an operator accepts a loss of samples of client {state.clients[client].name!r}"
         case commands.AcceptInputs():
             for client in command.clients:
                 yield f"an operator accepts the inputs of client {state.clients[client].name!r}"
         case commands.OpenEpoch() if run and command.epoch != run.provisional_epoch_index:
             pool_size = sum(commands.get_sample_counts(command.allocations).values())
-            missing_count = sum(run.holdings.values()) - pool_size
+            missing_count = sum(run.max_sample_counts.values()) - pool_size
             yield from _describe_opening(state, command.epoch, command.allocations, missing_count)
         case commands.ReopenEpoch() if run and (epoch := run.epoch):
             missing_count = epoch.measure_loss().dropped_samples
@@ -262,7 +266,7 @@ def _describe_opening(
 def _merge_losses(losses: list[GuardedLoss], names: list[str]) -> api.GuardedLoss:
     return api.GuardedLoss(
         [names[client] for client in sorted({c for loss in losses for c in loss.absent_clients})],
-        {names[client]: count for loss in losses for client, count in loss.shortfalls.items()},
+        {names[client]: count for loss in losses for client, count in loss.missing_sample_counts.items()},
         [names[client] for client in sorted({c for loss in losses for c in loss.unreadable_clients})],
         max(loss.sealed_attempt for loss in losses),
     )

@@ -218,7 +218,7 @@ class RowCopier:
 
     def _iterate_sources(self, stream: Stream, start: int, stop: int) -> Iterator[tuple[int, BlockRange]]:
         """Yield each peer's id with each range of the unreserved blocks that it may supply."""
-        now, min_index = self._environment.get_time(), self._store.get_withdrawal_index(stream.key.client)
+        now, min_index = self._environment.get_time(), self._store.get_invalidation_index(stream.key.client)
         for replica_id, peer in self._peers.items():
             copy = peer.streams.get(stream.key)
             if copy and peer.inventory.applied_index >= min_index and now >= peer.retry_time:

@@ -11,7 +11,7 @@ import numpy as np
 from gpsl.ledger.commands import Allocation
 from gpsl.ledger.run_state import RunState
 from gpsl.sampling.draws import Array
-from gpsl.sampling.schedule import EpochSchedule
+from gpsl.sampling.sampler import EpochSampler
 
 MAX_COUNTED_SLOTS = 2**18
 LAST_STEP_DEVIATIONS = 4.0
@@ -45,11 +45,11 @@ def plan_targets(run: RunState, row_count: int) -> dict[int, list[Target]]:
         row_count, deviations = last_row_count, LAST_STEP_DEVIATIONS
     lead_rows = 0
     if run.epoch:
-        schedule = run.epoch.schedule
-        remaining_counts = (schedule.sample_counts - schedule.positions) * schedule.is_active
+        sampler = run.epoch.sampler
+        remaining_counts = (sampler.sample_counts - sampler.positions) * sampler.is_active
         lead_rows = int(remaining_counts.sum())
-        counts = _estimate_counts(schedule, remaining_counts, row_count, deviations)
-        columns = schedule.positions.tolist(), counts.tolist(), remaining_counts.tolist()
+        counts = _estimate_counts(sampler, remaining_counts, row_count, deviations)
+        columns = sampler.positions.tolist(), counts.tolist(), remaining_counts.tolist()
         for client, (position, count, remaining_count) in enumerate(zip(*columns, strict=True)):
             if count and (allocation := run.epoch.allocations[client]):
                 start = position - allocation.head_count
@@ -65,11 +65,11 @@ def plan_targets(run: RunState, row_count: int) -> dict[int, list[Target]]:
 
 
 def _estimate_counts(
-    schedule: EpochSchedule, remaining_counts: Array, row_count: int, deviations: float
+    sampler: EpochSampler, remaining_counts: Array, row_count: int, deviations: float
 ) -> Array:
     if row_count >= remaining_counts.sum():
         return remaining_counts
-    slots, client_count = schedule.sequence.drawn[: min(row_count, MAX_COUNTED_SLOTS)], len(remaining_counts)
+    slots, client_count = sampler.sequence.drawn[: min(row_count, MAX_COUNTED_SLOTS)], len(remaining_counts)
     counts = np.minimum(np.bincount(slots, minlength=client_count)[:client_count], remaining_counts)
     later_counts = remaining_counts - counts
     means = later_counts * ((row_count - counts.sum()) / later_counts.sum())

@@ -49,7 +49,7 @@ class LeadMeter:
         assert run.epoch
         remaining_rows, pool_size = run.get_remaining_samples(), run.get_pool_size()
         remaining_steps, leads = max(0, run.total_steps - run.step_count), []
-        for client in run.epoch.schedule.is_active.nonzero()[0].tolist():
+        for client in run.epoch.sampler.is_active.nonzero()[0].tolist():
             row_count = self._estimate_lead_rows(client, remaining_rows, pool_size)
             if (step_count := row_count / run.settings.training.batch_size) < remaining_steps:
                 leads.append((int(step_count), client))

@@ -210,7 +210,7 @@ class Prefetcher:
         window = next((window for window in windows if client in window.missing_clients), None)
         if failure.outlier and window:
             leader.reports.hold_outlier(window, client, failure.outlier, now)
-        elif failure.burst_size and leader.reports.judge_burst(window, client, failure, now):
+        elif failure.burst_size and leader.reports.classify_burst(window, client, failure, now):
             self._accepted_bursts[client] = failure
             self._uploads.accept_burst(upload)
 

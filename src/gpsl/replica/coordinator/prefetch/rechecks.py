@@ -75,7 +75,9 @@ class Rechecks:
         if run is None or run.run_id != self._run.run_id or run.is_finished:
             return
         self._proposer.propose(command)
-        if pipeline and command.epoch <= (run.opening.epoch if run.opening else run.next_epoch_index - 1):
+        if pipeline and command.epoch <= (
+            run.pending_epoch.epoch if run.pending_epoch else run.next_epoch_index - 1
+        ):
             self._leader.discard_speculation()
         confirmation = RowsInvalidated(command.epoch, command.ranges)
         self._proposer.call_when_committed(

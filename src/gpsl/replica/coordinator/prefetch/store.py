@@ -88,7 +88,7 @@ class RowStore:
         self._pruned_index = self._pruned_step = 0
         self._disk_retry_time = 0.0
         self._cleared_index = state.applied_index
-        self._withdrawal_indices: dict[int, int] = {}
+        self._invalidation_indices: dict[int, int] = {}
 
     @property
     def layout(self) -> Layout:
@@ -204,11 +204,11 @@ class RowStore:
             block_format = self.block_format
             self.discard_blocks(stream, start // block_format.row_count, block_format.count_blocks(stop))
         self._void_transfers(streams)
-        self._record_withdrawal([client])
+        self._record_invalidated_range([client])
 
-    def get_withdrawal_index(self, client: int) -> int:
+    def get_invalidation_index(self, client: int) -> int:
         """Return a log index after which no entry has withdrawn an uncommitted row of `client`."""
-        return max(self._cleared_index, self._withdrawal_indices.get(client, 0))
+        return max(self._cleared_index, self._invalidation_indices.get(client, 0))
 
     def select_weights(self, weights_id: bytes, other_ids: Collection[bytes] = ()) -> None:
         """Set `weights_id`, and delete the rows of all weights but those and `other_ids`."""
@@ -222,7 +222,7 @@ class RowStore:
             previous, self._serials = self._serials, [set(client.serials) for client in self._state.clients]
             clients = {client for client, serials in enumerate(previous) if serials - self._serials[client]}
             self.loss_count += bool(clients)
-            self._record_withdrawal(clients)
+            self._record_invalidated_range(clients)
             self._delete_streams([stream for key, stream in self.streams.items() if key.client in clients])
         elif isinstance(command, commands.ContinueRun):
             self._cleared_index = self._state.applied_index  # A peer may not know of the run's end yet.
@@ -249,7 +249,7 @@ class RowStore:
         elif isinstance(command, commands.InvalidateRows):
             self.invalidate_rows(command.client, command.epoch, command.ranges)
         elif isinstance(command, commands.DepartClients):
-            self._record_withdrawal(departure.client for departure in command.departures)
+            self._record_invalidated_range(departure.client for departure in command.departures)
             self._prune_streams()
 
     def handle_tick(self) -> None:
@@ -271,8 +271,8 @@ class RowStore:
         while self._deletions:
             self._environment.send_to_gateway(*self._deletions.popitem())
 
-    def _record_withdrawal(self, clients: Iterable[int]) -> None:
-        self._withdrawal_indices |= dict.fromkeys(clients, self._state.applied_index)
+    def _record_invalidated_range(self, clients: Iterable[int]) -> None:
+        self._invalidation_indices |= dict.fromkeys(clients, self._state.applied_index)
 
     def _count_capacity_bytes(self) -> int:
         return max(self.max_disk_bytes, self.count_max_memory_bytes())

@@ -60,7 +60,7 @@ def find_allocation(run: RunState, key: StreamKey) -> Allocation | None:
         if client not in run.departures:
             candidates.append(run.epoch.get_allocation(client))
     else:
-        candidates += run.opening.allocations[client : client + 1] if run.opening else []
+        candidates += run.pending_epoch.allocations[client : client + 1] if run.pending_epoch else []
         candidates += run.list_future_allocations(client)
     for allocation in candidates:
         if allocation and allocation.epoch == key.epoch and get_list_id(allocation) == key.list_id:
@@ -72,7 +72,7 @@ def get_first_rank(run: RunState, client: int, allocation: Allocation) -> int:
     """Return a rank below which no uncommitted step has a row. It is at most `head_count` too low."""
     if run.epoch is None or allocation.epoch > run.epoch.index:
         return 0
-    position = int(run.epoch.schedule.positions[client])
+    position = int(run.epoch.sampler.positions[client])
     return position if position == allocation.sample_count else position - allocation.head_count
 
 

@@ -39,10 +39,10 @@ class WindowFeeder:
         assert run.epoch
         head_start = len(selection.clients)
         segments = []
-        if run.opening:
-            head_start -= len(run.opening.head_slots) // SLOT_DTYPE.itemsize
+        if run.pending_epoch:
+            head_start -= len(run.pending_epoch.head_slots) // SLOT_DTYPE.itemsize
             head = selection.clients[head_start:], selection.positions[head_start:]
-            segments.append(EpochRows(run.opening.allocations, head_start, *head))
+            segments.append(EpochRows(run.pending_epoch.allocations, head_start, *head))
         if head_start:
             tail = selection.clients[:head_start], selection.positions[:head_start]
             segments.insert(0, EpochRows(run.epoch.allocations, 0, *tail))

@@ -12,7 +12,7 @@ from gpsl.protocol.client_messages import PassChecksums
 from gpsl.replica.messages.gateway_messages import Assignment
 from gpsl.sampling.draws import SLOT_DTYPE, Array
 from gpsl.sampling.permutation import INDEX_DTYPE
-from gpsl.sampling.schedule import NO_SAMPLE, Selection
+from gpsl.sampling.sampler import NO_SAMPLE, Selection
 from gpsl.sampling.substitution import decode_sample_keys
 
 _NO_ROWS = memoryview(b"")
@@ -112,7 +112,7 @@ class ClientRows:
 
 
 def _assign_rows(selection: Selection) -> dict[int, Assignment]:
-    clients, positions, holes = selection.clients, selection.positions, selection.hole_offsets
+    clients, positions, holes = selection.clients, selection.positions, selection.substituted_row_offsets
     offsets = np.arange(len(clients))
     moved_offsets: dict[int, bytes] = {}
     if len(holes):

@@ -53,7 +53,9 @@ def _format_resume_command(run: RunState) -> str:
 def _seal_opened_windows(proposer: Proposer, run: RunState) -> None:
     assert run.epoch
     training, cursor = run.settings.training, None
-    last_step = run.step_count + (1 if run.opening else run.get_remaining_samples() // training.batch_size)
+    last_step = run.step_count + (
+        1 if run.pending_epoch else run.get_remaining_samples() // training.batch_size
+    )
     windows = zip(run.planned_windows, itertools.pairwise(run.list_planned_steps()), strict=True)
     for index, (plan, (start, stop)) in enumerate(windows, run.window_count):
         step_count = min(stop, last_step, training.max_steps or stop) - start
@@ -62,8 +64,8 @@ def _seal_opened_windows(proposer: Proposer, run: RunState) -> None:
             may_have_sum = False  # It waits for the evaluation of a checkpoint that has not committed.
         if step_count <= 0 or not may_have_sum:
             return
-        if not run.opening:
-            selection = run.epoch.schedule.select_samples(step_count * training.batch_size, cursor)
+        if not run.pending_epoch:
+            selection = run.epoch.sampler.select_samples(step_count * training.batch_size, cursor)
             if selection is None:
                 return
             cursor = selection.end

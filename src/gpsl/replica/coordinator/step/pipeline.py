@@ -6,7 +6,7 @@ Rules:
   gradients and the key of their sum are in (`seals.py`). Who answers first never matters.
   A window without a backward phase needs no gradients, and gets its rows from the `Prefetcher`.
 - A window waits for its span of the arena, if the spans of earlier ones leave no room.
-- A window beyond the limits of a deferral does not train.
+- A window that may not commit without an absent client does not train.
 - A reply counts only for the attempt that requested it.
 - With early stopping, the windows after a checkpoint open during its evaluation, and train after it.
 - A boundary step is an attempt of its own.
@@ -38,8 +38,7 @@ from gpsl.replica.coordinator.step.window_state import (
 from gpsl.replica.messages import gateway_messages as local
 from gpsl.replica.messages import trainer_messages as trainer
 from gpsl.replica.messages.window_buffer import WindowShape, WindowSpan
-from gpsl.sampling.deferral import is_within_deferral_limits
-from gpsl.sampling.schedule import Cursor, Selection
+from gpsl.sampling.sampler import Cursor, Selection
 from gpsl.schedule.windows import PlannedWindow
 
 MAX_OPENING_S = 0.5
@@ -69,10 +68,10 @@ class Pipeline:
         assert run.epoch and run.initialization
         self.attempt = next(ids)
         self.windows: dict[int, Window] = {}
-        self.cursor = run.epoch.schedule.cursor
+        self.cursor = run.epoch.sampler.cursor
         self.remaining_samples = run.get_remaining_samples()
         """The epoch's usable samples after `cursor`, which is the end of the last opened window."""
-        self.is_boundary = run.opening is not None
+        self.is_boundary = run.pending_epoch is not None
         self.needs_slots = False
         self.store_bytes = 0
         """The part of `max_in_flight_bytes` that the row store uses."""
@@ -82,7 +81,7 @@ class Pipeline:
         self.requests = WindowRequests(self.windows, self.attempt, environment, sessions, spans)
         self._ids = ids
         self._run = run
-        self._schedule = run.epoch.schedule
+        self._sampler = run.epoch.sampler
         self._settings = run.initialization.pipeline
         self._environment = environment
         self._spans = spans
@@ -103,7 +102,7 @@ class Pipeline:
             initialization.layout, prepared.gradient_sizes, run.gradient_exponents
         )
         self._restore_trainer()
-        head_allocations = run.opening.allocations if run.opening else None
+        head_allocations = run.pending_epoch.allocations if run.pending_epoch else None
         broadcast_command(environment, local.BeginAttempt(run.epoch.allocations, head_allocations))
 
     @property
@@ -156,14 +155,10 @@ class Pipeline:
         return clients.union(*(self.windows[index].missing_clients for index in indices))
 
     def find_overdue_clients(self, window: Window | None = None) -> set[int]:
-        """Return the deferred clients without which `window`, or the next one to train, may not commit."""
+        """Return the absent clients without which `window`, or the next one to train, may not commit."""
         if (window := window or self.windows.get(self._next_to_train)) is None:
             return set()
-        return {
-            client
-            for client in self._run.deferrals
-            if not is_within_deferral_limits(self._schedule, client, window.selection.end)
-        }
+        return self._run.find_required_clients(window.selection.end)
 
     def add_rows(self, result: local.ForwardResult) -> Window | None:
         """Return the window, if it was waiting for `result`."""
@@ -215,11 +210,11 @@ class Pipeline:
         for index, window in list(self.windows.items()):
             if index not in selections:
                 self._close_window(window)
-            elif (clients := window.revise_rows(*selections[index], self._schedule.is_active)) is not None:
+            elif (clients := window.revise_rows(*selections[index], self._sampler.is_active)) is not None:
                 self.requests.cancel_requests(window, clients)
         if trained_windows and self._is_training_suspended and self.find_overdue_clients(trained_windows[-1]):
             self.repeat_training()
-        self.remaining_samples = int(self._schedule.get_remaining_counts(self.cursor).sum())
+        self.remaining_samples = int(self._sampler.get_remaining_counts(self.cursor).sum())
         self._first_suspended_window = sys.maxsize
         self._has_stale_cursor = False
 
@@ -244,7 +239,7 @@ class Pipeline:
         run = self._run
         assert run.epoch
         command = local.SetAllocations(
-            run.epoch.allocations, run.opening.allocations if run.opening else None
+            run.epoch.allocations, run.pending_epoch.allocations if run.pending_epoch else None
         )
         broadcast_command(self._environment, command)
 
@@ -329,7 +324,7 @@ class Pipeline:
         if len(run.planned_windows) > 1 or window.step_count > 1 or not window.spec.trains_client:
             return
         assert run.epoch
-        sequence = run.epoch.schedule.sequence
+        sequence = run.epoch.sampler.sequence
         drawn_count = sequence.consumed_count + len(sequence.drawn) - self.cursor.slot_offset
         step_count = min(
             self._get_max_step_count(self._opened_steps, min(self.remaining_samples, drawn_count)),
@@ -390,7 +385,7 @@ class Pipeline:
     def _select_open_windows(self) -> dict[int, tuple[Cursor, Selection]]:
         """Return the start and the rows of each window that stays open, and move `cursor` after them."""
         run, selections = self._run, {}
-        self.cursor, completed_steps, first_window = self._schedule.cursor, run.step_count, run.window_count
+        self.cursor, completed_steps, first_window = self._sampler.cursor, run.step_count, run.window_count
         if suspended := self.windows.get(self._first_suspended_window):
             self.cursor, completed_steps, first_window = (
                 suspended.start,
@@ -407,7 +402,7 @@ class Pipeline:
                 and self._environment.get_time() > deadline
             ):
                 break
-            remaining_samples = int(self._schedule.get_remaining_counts(self.cursor).sum())
+            remaining_samples = int(self._sampler.get_remaining_counts(self.cursor).sum())
             step_count = self._get_step_count(plan, completed_steps, remaining_samples)
             if window and (step_count, plan.trains_client) != (window.step_count, window.spec.trains_client):
                 break
@@ -420,10 +415,11 @@ class Pipeline:
 
     def _has_withdrawn_client(self, selection: Selection, completed_steps: int) -> bool:
         """The records of such a substitute would not count in this attempt."""
-        withdrawals = self._run.withdrawals
-        clients = withdrawals.keys() & selection.clients[selection.hole_offsets].tolist()
+        invalidated_ranges = self._run.invalidated_ranges
+        clients = invalidated_ranges.keys() & selection.clients[selection.substituted_row_offsets].tolist()
         return any(
-            withdrawals[client][-1].contains_window(self.attempt, completed_steps) for client in clients
+            invalidated_ranges[client][-1].contains_window(self.attempt, completed_steps)
+            for client in clients
         )
 
     def _close_window(self, window: Window) -> None:
@@ -523,4 +519,4 @@ class Pipeline:
         if self.is_boundary:
             return self._run.select_boundary_samples()
         row_count = step_count * self._run.settings.training.batch_size
-        return self._schedule.select_samples(row_count, self.cursor, skips_void_slots=not plan.trains_client)
+        return self._sampler.select_samples(row_count, self.cursor, skips_void_slots=not plan.trains_client)

@@ -73,8 +73,10 @@ class RowChanges:
             is_pending and self._get_time() > self._proposed_at + self._get_wait_s()
         )
 
-    def build_withdrawal(self) -> commands.Withdrawal:
-        return build_withdrawal(self._run, self._leader.pipeline.attempt if self._leader.pipeline else 0)
+    def build_invalidated_range(self) -> commands.InvalidatedWindowRange:
+        return build_invalidated_range(
+            self._run, self._leader.pipeline.attempt if self._leader.pipeline else 0
+        )
 
     def submit_change(self, action: Callable[[], None], is_from_operator: bool = False) -> None:
         """Call `action` after stage 1. It must check again that its change is due."""
@@ -139,10 +141,10 @@ class RowChanges:
             self.propose_change(command)
             self._leader.discard_speculation()
 
-    def send_withdrawal(self, client: int) -> None:
+    def send_invalidated_range(self, client: int) -> None:
         run = self._proposer.committed.run
-        for withdrawal in run.withdrawals.get(client, ()) if run else ():
-            self._leader.sessions.send_request(client, wire.RowsWithdrawn(withdrawal))
+        for invalidated_range in run.invalidated_ranges.get(client, ()) if run else ():
+            self._leader.sessions.send_request(client, wire.RowsWithdrawn(invalidated_range))
 
     def _propose_entry(self, command: commands.Command, operator: str, first_window: int) -> None:
         run, pipeline = self._run, self._leader.pipeline
@@ -182,11 +184,11 @@ class RowChanges:
     def _notify_clients(self, command: commands.Command) -> None:
         if isinstance(command, commands.DepartClients):
             for departure in command.departures:
-                self.send_withdrawal(departure.client)
+                self.send_invalidated_range(departure.client)
         elif isinstance(command, commands.DeferClients):
             for client in command.clients:  # Its next session begins with an offer to return.
                 self._leader.sessions.abort_session(client, lambda: None)
 
 
-def build_withdrawal(run: RunState, attempt: int = 0) -> commands.Withdrawal:
-    return commands.Withdrawal(run.step_count, run.list_planned_steps()[-1], attempt)
+def build_invalidated_range(run: RunState, attempt: int = 0) -> commands.InvalidatedWindowRange:
+    return commands.InvalidatedWindowRange(run.step_count, run.list_planned_steps()[-1], attempt)

@@ -219,7 +219,7 @@ def count_unchanged_windows(run: RunState, command: commands.Command) -> int:
 def plan_discard(run: RunState, kept_window_count: int) -> commands.DiscardSealedWindows:
     """A boundary step loses only its tail. The next epoch's order is independent of its head."""
     positions: dict[int, list[int]] = {}
-    rows = slice(run.get_remaining_samples() if run.opening else None)
+    rows = slice(run.get_remaining_samples() if run.pending_epoch else None)
     for clients, window_positions, *_ in run.select_sealed_samples()[kept_window_count:]:
         for client, position in zip(clients[rows].tolist(), window_positions[rows].tolist(), strict=True):
             positions.setdefault(client, []).append(position)

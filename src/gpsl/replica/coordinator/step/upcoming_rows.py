@@ -5,7 +5,7 @@ from collections.abc import Iterable
 import numpy as np
 
 from gpsl.protocol.client_messages import UpcomingRows
-from gpsl.sampling.schedule import Selection
+from gpsl.sampling.sampler import Selection
 
 MAX_PREDICTED_STEPS = 16
 """A client that is absent from this many steps rarely has more than one row in a step."""
@@ -15,7 +15,7 @@ def find_upcoming_rows(
     selection: Selection, first_window: int, batch_size: int, clients: Iterable[int]
 ) -> dict[int, UpcomingRows]:
     """Return the first rows of `clients` in `selection`, whose steps are the windows from `first_window`."""
-    if len(selection.hole_offsets):  # Each window draws its own substitutes.
+    if len(selection.substituted_row_offsets):  # Each window draws its own substitutes.
         return {}
     members, first_offsets, member_indices = np.unique(
         selection.clients, return_index=True, return_inverse=True

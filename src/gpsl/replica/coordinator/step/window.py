@@ -16,7 +16,7 @@ from gpsl.replica.coordinator.step.window_state import (
 from gpsl.replica.messages.window_buffer import WindowSpan
 from gpsl.sampling.draws import Array
 from gpsl.sampling.permutation import INDEX_DTYPE
-from gpsl.sampling.schedule import Cursor, Selection
+from gpsl.sampling.sampler import Cursor, Selection
 
 
 class Window:
@@ -69,8 +69,8 @@ class Window:
         return self.rows.missing_clients or self.stored_rows.missing_clients or self._missing_gradients
 
     @property
-    def hole_offsets(self) -> bytes:
-        return self.selection.hole_offsets.astype(INDEX_DTYPE).tobytes()
+    def substituted_row_offsets(self) -> bytes:
+        return self.selection.substituted_row_offsets.astype(INDEX_DTYPE).tobytes()
 
     def uses_sample(self, client: int, position: int) -> bool:
         return bool(position in self.selection.positions[self.selection.clients == client])
@@ -161,5 +161,5 @@ class Window:
 
 
 def has_same_rows(first: Selection, second: Selection) -> bool:
-    fields = ("clients", "positions", "hole_offsets", "moved_keys")
+    fields = ("clients", "positions", "substituted_row_offsets", "moved_keys")
     return all(np.array_equal(getattr(first, name), getattr(second, name)) for name in fields)

@@ -46,7 +46,7 @@ class WindowRequests:
     def cancel_requests(self, window: Window, clients: Iterable[int]) -> None:
         """The window's revised requests follow after a barrier."""
         command = local.ReviseWindow(
-            window.spec.window, window.span.offset, sorted(clients), window.hole_offsets
+            window.spec.window, window.span.offset, sorted(clients), window.substituted_row_offsets
         )
         broadcast_command(self._environment, command)
         self.queue_revisions(window)
@@ -107,7 +107,7 @@ class WindowRequests:
                 window.span,
                 needs_rows,
                 window.is_paced,
-                window.hole_offsets,
+                window.substituted_row_offsets,
             )
             self._environment.send_to_gateway(gateway, batch)
 

@@ -9,7 +9,7 @@ from typing import Any
 import msgspec
 import torch
 
-from gpsl.errors import OLD_RUN_REMEDY, TaskError
+from gpsl.errors import OLD_RUN_HINT, TaskError
 from gpsl.replica.trainer.optimizers.parameter_groups import Gradients
 from gpsl.replica.trainer.stale_update.updater import StaleUpdater
 from gpsl.replica.trainer.state.model_half import ModelHalf
@@ -91,7 +91,7 @@ class ClientUpdater:
             if saved["mode"] == "exact":
                 controller.state.exact_reason = saved["reason"]
         if controller.state.exact_reason and tree.get("initial_state"):
-            raise TaskError(f"gpsl 0.2.0 has reset only one half after a failed trial, so {OLD_RUN_REMEDY}")
+            raise TaskError(f"gpsl 0.2.0 has reset only one half after a failed trial, so {OLD_RUN_HINT}")
         self._restrict_schedule()
 
     def apply_rate_change(self, change: RateChange) -> None:

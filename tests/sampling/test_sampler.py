@@ -8,23 +8,23 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from scipy import stats
 
-from gpsl.sampling import EpochSchedule
+from gpsl.sampling import EpochSampler
 from gpsl.sampling.draws import SLOT_DTYPE, draw_return_offsets
 
 
 class LazySchedule:
-    """An `EpochSchedule` that receives the blocks of a given slot sequence on demand."""
+    """An `EpochSampler` that receives the blocks of a given slot sequence on demand."""
 
     def __init__(self, slots, client_count, block_slots):
         counts = np.bincount(slots, minlength=client_count)
-        self.schedule = EpochSchedule.from_counts(counts, np.zeros_like(counts))
+        self.sampler = EpochSampler.from_counts(counts, np.zeros_like(counts))
         self.blocks = [slots[start : start + block_slots] for start in range(0, len(slots), block_slots)]
 
     def append_block(self):
-        self.schedule.sequence.append_block(np.array(self.blocks.pop(0), SLOT_DTYPE))
+        self.sampler.sequence.append_block(np.array(self.blocks.pop(0), SLOT_DTYPE))
 
     def select_samples(self, sample_count, cursor=None):
-        while (selection := self.schedule.select_samples(sample_count, cursor)) is None:
+        while (selection := self.sampler.select_samples(sample_count, cursor)) is None:
             self.append_block()
         return selection
 
@@ -34,7 +34,7 @@ class LazySchedule:
         second = self.select_samples(sample_count - sample_count // 2, first.end)
         samples = []
         for selection in (first, second):
-            self.schedule.commit_selection(selection)
+            self.sampler.commit_selection(selection)
             samples += zip(selection.clients.tolist(), selection.positions.tolist(), strict=True)
         return samples
 
@@ -78,10 +78,10 @@ EVENTS = st.tuples(
 )
 def test_samples_do_not_depend_on_how_much_is_drawn(slots, block_slots, events):
     lazy, model, used = LazySchedule(slots, 4, block_slots), ListModel(slots), []
-    schedule = lazy.schedule
+    sampler = lazy.sampler
     for step, (kind, client, amount) in enumerate([*events, ("commit", 0, len(slots))]):
         if kind == "commit":
-            sample_count = min(amount, int(schedule.get_remaining_counts().sum()))
+            sample_count = min(amount, int(sampler.get_remaining_counts().sum()))
             samples = lazy.commit_samples(sample_count)
             assert samples == model.commit_samples(sample_count)
             used += samples
@@ -89,31 +89,31 @@ def test_samples_do_not_depend_on_how_much_is_drawn(slots, block_slots, events):
             lazy.append_block()
         elif kind == "toggle" and client in model.departed:
             offsets = draw_return_offsets(len(model.slots), model.skipped_counts[client], 1, step, client)
-            schedule.readmit_client(client, offsets)
+            sampler.readmit_client(client, offsets)
             model.readmit_client(client, offsets)
         elif kind == "toggle":
-            schedule.remove_client(client)
+            sampler.remove_client(client)
             model.departed.add(client)
         elif kind == "unreadable" and (position := model.positions[client] + amount) < slots.count(client):
-            schedule.drop_samples(client, [position], is_substituted=False)
+            sampler.drop_samples(client, [position], is_substituted=False)
             model.unreadable.add((client, position))
-        assert len(schedule.sequence) == len(model.slots)
+        assert len(sampler.sequence) == len(model.slots)
     assert len(set(used)) == len(used)
     for client in range(4):
         unused = {(client, position) for position in range(slots.count(client))} - set(used)
-        assert schedule.get_dropped_counts()[client] == len(unused)
+        assert sampler.get_dropped_counts()[client] == len(unused)
         assert client in model.departed or unused <= model.unreadable
-        assert schedule.unreadable_counts[client] == len(unused & model.unreadable)
-    assert all(key % 2**32 >= model.positions[key >> 32] for key in schedule.void_keys)
+        assert sampler.unreadable_counts[client] == len(unused & model.unreadable)
+    assert all(key % 2**32 >= model.positions[key >> 32] for key in sampler.void_keys)
 
 
 def test_return_is_allowed_up_to_one_percent_of_the_remaining_sequence():
     lazy = LazySchedule([1, 1] + [0] * 201, 2, 50)
-    lazy.schedule.remove_client(1)
+    lazy.sampler.remove_client(1)
     lazy.commit_samples(1)
-    assert lazy.schedule.can_readmit(1)
+    assert lazy.sampler.can_readmit(1)
     lazy.commit_samples(1)
-    assert not lazy.schedule.can_readmit(1)
+    assert not lazy.sampler.can_readmit(1)
 
 
 def test_sequence_is_uniform_after_a_departure_and_a_return():
@@ -121,11 +121,11 @@ def test_sequence_is_uniform_after_a_departure_and_a_return():
     for seed in range(1800):
         slots = generator.permutation([0, 0, 0, 1, 1, 2]).tolist()
         lazy = LazySchedule(slots, 3, 2)
-        schedule = lazy.schedule
-        schedule.remove_client(0)
+        sampler = lazy.sampler
+        sampler.remove_client(0)
         if lazy.commit_samples(1) == [(1, 0)]:
-            skipped_count = int(schedule.skipped_counts[0])
-            schedule.readmit_client(0, draw_return_offsets(len(schedule.sequence), skipped_count, seed, 1, 0))
+            skipped_count = int(sampler.skipped_counts[0])
+            sampler.readmit_client(0, draw_return_offsets(len(sampler.sequence), skipped_count, seed, 1, 0))
             observed[tuple(client for client, _ in lazy.commit_samples(5))] += 1
     assert set(observed) == set(itertools.permutations([0, 0, 0, 1, 2]))
     assert stats.chisquare(list(observed.values())).pvalue > 1e-4

@@ -50,7 +50,7 @@ class Selection(NamedTuple):
     clients: Array
     positions: Array
     end: Cursor
-    hole_offsets: Array = _EMPTY
+    substituted_row_offsets: Array = _EMPTY
     """The rows that hold substitutes."""
     moved_keys: Array = _EMPTY
     """For each hole, the key of its slot's sample if that is only void as a substitute, or `NO_SAMPLE`."""
@@ -84,12 +84,12 @@ class _Rows(NamedTuple):
     slot_offsets: Array
     clients: Array
     positions: Array
-    is_hole: Array
+    is_substituted: Array
     end: Cursor
 
 
 @dataclass
-class EpochSchedule:
+class EpochSampler:
     """The sampling state of one epoch. All arrays but the last two are indexed by client."""
 
     seed: int
@@ -179,13 +179,13 @@ class EpochSchedule:
             return Selection(self.sequence.drawn[:0], np.empty(0, INDEX_DTYPE), cursor)
         if (rows := self._scan_slots(sample_count, cursor, skips_void_slots)) is None:
             return None
-        if rows.is_hole.any():
-            return self._fill_holes(rows, int(cursor.used_counts.sum()), max_rounds)
+        if rows.is_substituted.any():
+            return self._substitute_slots(rows, int(cursor.used_counts.sum()), max_rounds)
         return Selection(rows.clients, rows.positions, rows.end)
 
     def commit_selection(self, selection: Selection, planned_rows: int = 0) -> None:
         """Advance past `selection`, which must start at this schedule's own cursor."""
-        end, holes = selection.end, selection.hole_offsets
+        end, holes = selection.end, selection.substituted_row_offsets
         self.sequence.consume_slots(end.slot_offset - self.sequence.consumed_count)
         self.positions, self.used_counts = end.positions, end.used_counts
         self.skipped_counts = end.skipped_counts
@@ -254,7 +254,7 @@ class EpochSchedule:
         slot_count = len(self.sequence) - (cursor.slot_offset - self.sequence.consumed_count)
         return int(cursor.skipped_counts[client]) <= MAX_RETURN_FRACTION * slot_count
 
-    def find_hole_slots(self, client: int, row_count: int, cursor: Cursor) -> Array:
+    def find_substituted_slots(self, client: int, row_count: int, cursor: Cursor) -> Array:
         """Return the offsets in `sequence.drawn` of an absent client's holes in the window after `cursor`."""
         rows = self._scan_slots(row_count, cursor)
         assert rows, "the window's slots are drawn"
@@ -267,12 +267,12 @@ class EpochSchedule:
         offsets: Array,
         planned_rows: int = 0,
         planned_slots: int = 0,
-        hole_slots: Array = _EMPTY,
+        substituted_slots: Array = _EMPTY,
     ) -> None:
         """Insert the missed slots at `offsets` of the sequence after its next `planned_slots` slots."""
-        removed_count = self.sequence.remove_slots(client, planned_slots, hole_slots)
+        removed_count = self.sequence.remove_slots(client, planned_slots, substituted_slots)
         assert len(offsets) == self.skipped_counts[client] + removed_count, "every missed slot comes back"
-        first_offset = planned_slots - removed_count + len(hole_slots)
+        first_offset = planned_slots - removed_count + len(substituted_slots)
         self.sequence.reinsert_slots(client, offsets.astype(np.int64) + first_offset)
         self._end_deferral(client, planned_rows)
         self.skipped_counts = np.where(np.arange(len(self.positions)) == client, 0, self.skipped_counts)
@@ -293,7 +293,7 @@ class EpochSchedule:
         self.void_keys, self.void_planned_rows = keys[is_ahead], all_planned_rows[indices[is_ahead]]
 
     def _scan_slots(self, row_count: int, cursor: Cursor, skips_void_slots: bool = False) -> _Rows | None:
-        """The last element of each extended array stands for `VACANT_SLOT`."""
+        """The last element of each extended array stands for `UNASSIGNED_SLOT`."""
         client_count = len(self.positions)
         first_row = _ALL_ROWS if skips_void_slots else cursor.used_counts.sum()
         is_active = np.append(self.is_active, False)
@@ -314,24 +314,24 @@ class EpochSchedule:
             if scan_length >= len(drawn):
                 return None
             scan_length *= 2
-        is_hole = ~is_active[slots]
+        is_substituted = ~is_active[slots]
         for keys in (self.void_keys[self.void_planned_rows > first_row], cursor.substitute_keys):
-            is_hole[_find_slots(slots, positions, first_positions, keys)] = True
-        clients, is_hole, slot_count = slots[offsets], is_hole[offsets], int(offsets[-1]) + 1
+            is_substituted[_find_slots(slots, positions, first_positions, keys)] = True
+        clients, is_substituted, slot_count = slots[offsets], is_substituted[offsets], int(offsets[-1]) + 1
         slot_counts = np.bincount(slots[:slot_count], minlength=client_count)[:client_count]
         end_positions = cursor.positions + slot_counts * self.is_active
         end = Cursor(
             cursor.slot_offset + slot_count,
             end_positions,
-            cursor.used_counts + np.bincount(clients[~is_hole], minlength=client_count),
+            cursor.used_counts + np.bincount(clients[~is_substituted], minlength=client_count),
             cursor.skipped_counts + slot_counts * ~self.is_active,
             cursor.substitute_keys[_find_keys_ahead(cursor.substitute_keys, end_positions)],
         )
-        return _Rows(offsets, clients, positions[offsets].astype(INDEX_DTYPE), is_hole, end)
+        return _Rows(offsets, clients, positions[offsets].astype(INDEX_DTYPE), is_substituted, end)
 
-    def _fill_holes(self, rows: _Rows, first_row: int, max_rounds: int | None) -> Selection:
-        _, clients, positions, is_hole, end = rows
-        holes = np.flatnonzero(is_hole)
+    def _substitute_slots(self, rows: _Rows, first_row: int, max_rounds: int | None) -> Selection:
+        _, clients, positions, is_substituted, end = rows
+        holes = np.flatnonzero(is_substituted)
         moved_keys = encode_sample_keys(clients[holes], positions[holes])
         is_unreadable = find_keys(self.void_keys[self.void_planned_rows == _ALL_ROWS], moved_keys)
         moved_keys[is_unreadable | ~np.append(self.is_active, False)[clients[holes]]] = NO_SAMPLE

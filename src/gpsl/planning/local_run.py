@@ -51,7 +51,7 @@ logger = logging.getLogger(__name__)
 CPU = torch.device("cpu")
 
 
-class Rehearsal(msgspec.Struct, frozen=True):
+class LocalRunResult(msgspec.Struct, frozen=True):
     metrics: dict[str, float]
     windows: list[WindowPlan]
     last_schedule: WindowSchedule
@@ -59,12 +59,12 @@ class Rehearsal(msgspec.Struct, frozen=True):
     """Those of the run before, if its trial failed."""
 
 
-def rehearse_run(
+def train_local_run(
     workload: Workload,
     data_directories: Sequence[Path] = (),
     device: torch.device = CPU,
     report_progress: Callable[[float], None] = lambda _: None,
-) -> Rehearsal:
+) -> LocalRunResult:
     """`report_progress` receives the completed share of the steps."""
     run = LocalRun(workload, data_directories, device)
     with convert_task_errors("training"):
@@ -76,11 +76,11 @@ def rehearse_run(
     if run.is_abandoned:
         run.engine.model.task_state.variables.reset_attributes()
         successor = msgspec.structs.replace(workload, training=workload.derive_successor().training)
-        rehearsal = rehearse_run(successor, data_directories, device, report_progress)
-        return msgspec.structs.replace(rehearsal, abandoned_windows=windows)
+        local_run = train_local_run(successor, data_directories, device, report_progress)
+        return msgspec.structs.replace(local_run, abandoned_windows=windows)
     with convert_task_errors("validation"):
         metrics = run.compute_metrics()
-    return Rehearsal(metrics, windows, run.get_schedule(run.engine.plan.total_steps))
+    return LocalRunResult(metrics, windows, run.get_schedule(run.engine.plan.total_steps))
 
 
 def limit_threads(workload: Workload) -> Workload:
