@@ -117,7 +117,7 @@ class HiddenMomentumSGD(optim.SGD):
         super().step()
 
 
-class EpochSamplerr(lr_scheduler.StepLR):
+class EpochScheduler(lr_scheduler.StepLR):
     """Like timm's schedulers."""
 
     def step(self, epoch):
@@ -280,7 +280,7 @@ INVALID_CASES = {
     "build_scheduler returned ReduceLROnPlateau": describe_case(
         scheduler=lambda optimizer, _: lr_scheduler.ReduceLROnPlateau(optimizer)
     ),
-    "build_scheduler .* requires 'epoch'": describe_case(scheduler=EpochSamplerr),
+    "build_scheduler .* requires 'epoch'": describe_case(scheduler=EpochScheduler),
     "is not in the half": describe_case(
         optimizer=lambda parameters, rate: optim.SGD([*parameters, nn.Parameter(torch.ones(1))], rate)
     ),
