@@ -22,3 +22,22 @@ with their internal messages, and an import contract keeps them independent of e
 ## What failed
 
 The script missed one module name that a test built with an f-string. It was the only failure among 4,536 tests.
+
+## Optional algorithms
+
+| Algorithm | Its interface | What the rest knows |
+| --- | --- | --- |
+| Automatic schedule | `ScheduleController`, selected by `schedule.limits.create_controller` | The `WindowSchedule` that each commit returns |
+| Trial | The same, as `TrialController` | That a schedule may abandon its run: `may_abandon_run`, `awaits_verdict`, `abandons_run` |
+| Integrated update | `StaleUpdater` | That a step can measure the loss's curvature |
+| Deferral | `Deferrals` at the leader, and `RunState.find_required_clients` | Its ledger entry, and the sampler's counts of missed rows |
+
+Import contracts enforce these. Messages for users still name the trial, and so do `gpsl plan` and `gpsl tune`, which model it. The audit replays
+deferral with its own code on purpose. Deleting the four was rejected: they are documented, and the reference would take hours without them.
+
+## Renames
+
+"Schedule" now means only the window schedule. The epoch's sampling state is its `EpochSampler`, and a learning rate has a scheduler.
+A script renamed the tokens, and a comparison of every struct's encoded field names before and after showed that no stored or wire name had changed.
+`void_keys` and `borrowed_samples` stayed. The first is a stored field of a dataclass, which cannot have another encoded name without msgspec, and
+`gpsl.sampling` needs only NumPy. The second is a documented key of `summary.json`.

@@ -9,13 +9,19 @@ MAX_RETAINED_BYTES = 2**31 - 1
 
 
 def retain_freed_memory() -> None:
-    """Otherwise glibc maps each large tensor anew, and the kernel must allocate and zero its pages."""
+    """Make glibc keep freed memory for reuse.
+
+    Otherwise glibc maps each large tensor anew, and the kernel must allocate and zero its pages.
+    """
     _set_allocator_option(_M_MMAP_MAX, 0)
     _set_allocator_option(_M_TRIM_THRESHOLD, MAX_RETAINED_BYTES)
 
 
 def share_heap_among_threads() -> None:
-    """Otherwise each thread keeps the memory of its largest allocation."""
+    """Make all threads allocate from one heap.
+
+    Otherwise each thread keeps the memory of its largest allocation.
+    """
     _set_allocator_option(_M_ARENA_MAX, 1)
 
 

@@ -2,7 +2,7 @@
 
 RELEASE = "0.5.0"
 FIRST_RELEASE = "0.1.0"
-"""Its handshakes name no release."""
+"""The release whose handshakes name no release."""
 
 
 def describe_mismatch(own_version: int, peer_version: int, peer_release: str, peer: str) -> str:

@@ -84,7 +84,8 @@ class TrainingSettings(Table, frozen=True):
     ema_decay: Annotated[float, Meta(ge=0, lt=1)] = 0.0
     """Per step. 0 keeps no average. See journal/decisions/split-model.md."""
     sample_order_seed: Annotated[int, Meta(ge=0, lt=2**54)] | None = None
-    """Its range holds every `seed` with other low bits, which a run from initial weights gets."""
+    """The seed of the sample order. Its range holds every `seed` with other low bits, which a run from
+    initial weights gets."""
     trial: bool = True
     """Whether the automatic schedule may begin with a trial, whose failure abandons the run."""
     automatic_schedule: bool = False

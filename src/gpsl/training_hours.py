@@ -19,7 +19,7 @@ class _Range(NamedTuple):
     """The days on which the range starts."""
     start: timedelta
     end: timedelta
-    """Since the midnight before `start`, by the local clock."""
+    """The end, as the time since the midnight before `start`, by the local clock."""
 
 
 class TrainingHours:

@@ -49,7 +49,7 @@ class Drop(msgspec.Struct, frozen=True):
 
 class DecileSummary(msgspec.Struct, frozen=True):
     decile: int
-    """From 1, the smallest clients, to 10."""
+    """The size decile, from 1 for the smallest clients to 10."""
     client_count: int
     registered: int
     dropped: int

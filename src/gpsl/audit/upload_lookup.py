@@ -30,7 +30,7 @@ class SampleUpload(msgspec.Struct, frozen=True):
     is_dataset_index: bool
     state: Literal["trained", "untrained", "withdrawn"]
     after_step: int = 0
-    """No step up to this one has used the row."""
+    """The step count at the upload. No step up to it has used the row."""
     by_step: int | None = None
     """If `state` is "trained", a step up to this one has used it."""
 

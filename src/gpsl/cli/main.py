@@ -71,7 +71,7 @@ _TASK_COMMANDS = (
     package.check_package,
     coordinator.run_coordinator,
 )
-"""These import the Task, or start a process that does."""
+"""The commands that import the Task, or start a process that does."""
 for _entry in (
     *app.registered_commands,
     *run.app.registered_commands,

@@ -43,7 +43,7 @@ class DatasetScan:
     loader: SampleLoader
     sample_ids: list[str] | None
     copied_rows: list[int] = field(default_factory=list)
-    """Those that `check_samples` has found among the `training_images`."""
+    """The rows that `check_samples` has found among the `training_images`."""
 
     @classmethod
     def from_dataset(cls, dataset: Dataset[Any], engine: ClientEngine) -> "DatasetScan":

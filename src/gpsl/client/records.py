@@ -93,7 +93,8 @@ class RecordWriter:
         self._header = RecordsHeader(RECORDS_FORMAT_VERSION, client_name, batch_size)
         self._file: BinaryIO | None = None
         self._file_numbers = itertools.count()
-        """Never reused, so that records which were moved away can be merged with later ones."""
+        """The numbers of new files. None is reused, so that records which were moved away can be merged with
+        later ones."""
 
     def append_record(self, *records: msgspec.Struct) -> None:
         """Write `records`. After a failed write, the next record starts a new file behind the torn one."""

@@ -42,7 +42,7 @@ class UploadRecord(msgspec.Struct, array_like=True, gc=False):
     unreadable_rows: list[int]
     """The offsets in `indices` of the samples that have no row."""
     labels: bytes
-    """Those of the readable samples. Empty if one label exceeds `MAX_RECORDED_LABEL_BYTES`."""
+    """The labels of the readable samples. Empty if one label exceeds `MAX_RECORDED_LABEL_BYTES`."""
     chunk: ChunkState
 
 

@@ -42,7 +42,8 @@ class Subscribe(Message):
 
     applied_index: int
     applied_term: TermId | None = None
-    """That of the entry at `applied_index`, whose commit the consensus directory may not have recorded."""
+    """The term of the entry at `applied_index`, whose commit the consensus directory may not have
+    recorded."""
 
 
 class Propose(Message):

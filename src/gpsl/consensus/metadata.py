@@ -10,8 +10,8 @@ from gpsl.storage.files import FileSystem, StorageError, read_if_present, replac
 from gpsl.storage.records import encode_record, iterate_records
 
 METADATA_VERSION = 4
-"""Each version stops older readers: 2 those without packs, 3 those that ignore the log's replica sets, and 4
-those that ignore term nonces."""
+"""The metadata files' format version. Each version stops older readers: 2 those without packs, 3 those that
+ignore the log's replica sets, and 4 those that ignore term nonces."""
 
 logger = logging.getLogger(__name__)
 

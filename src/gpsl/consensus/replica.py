@@ -110,7 +110,7 @@ class Replica:
         self._is_repair_requested = False
         self._delivered_index: int | None = None
         self._applied_position: LogPosition | None = None
-        """From `Subscribe`, until the log has it."""
+        """The applied position from `Subscribe`, until the log contains it."""
         self._status: ConsensusStatus | None = None
         self._health = ReportHealth(is_ready=True)
         self._recovered_index = 0
@@ -359,7 +359,10 @@ class Replica:
         return ""
 
     def _commit_applied_entries(self) -> None:
-        """No other history may replace an entry that the application's snapshot contains."""
+        """Mark the entries that the application has applied as committed.
+
+        No other history may replace an entry that the application's snapshot contains.
+        """
         if (position := self._applied_position) is None:
             return
         if self.log.has_position(position):

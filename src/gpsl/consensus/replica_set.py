@@ -145,7 +145,10 @@ def select_latest_set(first: ReplicaSet, *others: ReplicaSet | None) -> ReplicaS
 
 
 def _check_growth(earlier_voter_ids: Sequence[tuple[int, ...]], target_ids: tuple[int, ...]) -> None:
-    """One replica, or a minority, may come back with old disks. It must not be a complete earlier set."""
+    """Check that a new replica set keeps recovery safe.
+
+    One replica, or a minority, may come back with old disks. It must not be a complete earlier set.
+    """
     for ids in earlier_voter_ids:
         max_count = 1 if len(ids) == 1 else 2 * len(ids)
         if set(ids) <= set(target_ids) and len(target_ids) > max_count:

@@ -75,7 +75,10 @@ class ImageDataset(Dataset[tuple[torch.Tensor, torch.Tensor]]):
 
     @property
     def stores_samples(self) -> bool:
-        """Each load decodes a new tensor, which a transform may change. A subclass may cache it."""
+        """Return whether the dataset may hold its samples.
+
+        Each load decodes a new tensor, which a transform may change. A subclass may cache it.
+        """
         return type(self).__getitem__ is not ImageDataset.__getitem__
 
     def __len__(self) -> int:

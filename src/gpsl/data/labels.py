@@ -36,7 +36,8 @@ PATH_COLUMN = ("path", "file_path", "image_path", "file_name", "file", "image", 
 FINDINGS_COLUMN = ("finding_labels", "findings", "finding", "labels", "label")
 IMAGE_SUFFIXES = (".dcm", ".dicom", ".png", ".jpg", ".jpeg")
 MIN_POSITIVES_WITHOUT_NEGATIVES = 20
-"""From this count, a file of only positive and blank cells is refused: its blanks may mean negative."""
+"""The count of positive cells from which a file without negative ones is refused: its blanks may mean
+negative."""
 
 _BLANK = -2
 _LABEL_BY_WORD = (

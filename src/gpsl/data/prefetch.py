@@ -11,7 +11,8 @@ from gpsl.processes import count_usable_cores
 T = TypeVar("T")
 
 MAX_THREAD_COUNT = 8
-"""Each thread starts a decoder process, which holds one image at full resolution."""
+"""The maximum number of loader threads. Each thread starts a decoder process, which holds one image at full
+resolution."""
 ITEMS_PER_THREAD = 4
 
 

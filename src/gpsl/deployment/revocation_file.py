@@ -39,7 +39,7 @@ class RevocationFile:
         self._path = directory / FILE_NAME
         self._report_error = report_error
         self.lists: list[SignedRevocations] = []
-        """They fit in a `Hello`."""
+        """The stored revocation lists, which fit in a `Hello`."""
         try:
             self.lists = _read_lists(self._path)
         except ConfigurationError as error:

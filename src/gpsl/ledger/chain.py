@@ -59,7 +59,7 @@ class ChainPrefix(msgspec.Struct, frozen=True, array_like=True):
 
     link_count: int = 0
     chain_hash: bytes = b""
-    """That of the last replaced link. Empty if there is none."""
+    """The hash of the last replaced link. Empty if there is none."""
     frontier: Frontier = Frontier()
     attempt_starts: tuple[tuple[int, int], ...] = ()
     """The index and attempt of each link whose attempt differs from the last. Empty after a proof."""

@@ -27,7 +27,8 @@ class Epoch(msgspec.Struct):
     guarded_missed_counts: dict[int, int] = {}
     """By client, the samples that stay dropped after a return from an absence that the drop guard counted."""
     is_tail_discarded: bool = False
-    """No client returns then: a second tail would borrow the same head, whose sum may have been read."""
+    """Whether the epoch's tail was discarded. No client returns then: a second tail would use the same head,
+    whose sum may have been read."""
 
     @classmethod
     def from_allocations(

@@ -58,7 +58,8 @@ def is_installed_module(module_name: str) -> bool:
 
 
 def is_installed_path(path: str) -> bool:
-    """Also count the packages outside this environment, as with `--system-site-packages` or `--user`."""
+    """Return whether `path` is in an installed package, also one outside this environment, as with
+    `--system-site-packages` or `--user`."""
     return path.startswith(_LIBRARY_DIRECTORIES) or "/site-packages/" in path or "/dist-packages/" in path
 
 

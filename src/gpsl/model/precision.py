@@ -24,7 +24,10 @@ def has_native_bfloat16() -> bool:
 def run_client_model(
     model: torch.nn.Module, inputs: Any, training: TrainingSettings, device: torch.device
 ) -> Any:
-    """With `client_mixed_precision`, the outputs are float32 whatever the host, so all layouts are equal."""
+    """Run the client half in the configured precision.
+
+    With `client_mixed_precision`, the outputs are float32 whatever the host, so all layouts are equal.
+    """
     if not training.client_mixed_precision:
         return model(inputs)
     with torch.autocast("cpu", torch.bfloat16, enabled=device.type == "cpu" and has_native_bfloat16()):

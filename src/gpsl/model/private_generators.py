@@ -35,7 +35,7 @@ MIN_SYSTEM_ENTROPY = 2**80
 _Generator = np.random.Generator | np.random.RandomState | random.Random | torch.Generator
 _LEAF_TYPES = (str, bytes, int, float, type(None), np.ndarray, torch.Tensor, random.SystemRandom)
 _PROCESS_WIDE_TYPES = (types.ModuleType, types.FrameType, logging.Logger)
-"""Each refers to much of the process."""
+"""The types that are not searched, because each refers to much of the process."""
 _CODE_TYPES = (types.FunctionType, type)
 _WRAPPER_TYPES = (types.MethodType, types.BuiltinMethodType, property, staticmethod, classmethod)
 _GLOBAL_GENERATORS = (torch.default_generator, vars(np.random.mtrand)["_rand"], vars(random)["_inst"])

@@ -21,7 +21,7 @@ from gpsl.model.object_kinds import is_installed_path
 from gpsl.source_code import remove_comment_tokens, remove_comments
 
 _LIBRARIES = frozenset({"gpsl", "numpy", "pandas", "scipy", "torch", "torchvision"})
-"""These are never the user's code, even if they are built from a checkout."""
+"""The packages that are never the user's code, even if they are built from a checkout."""
 _PUBLICATION_FIELD = re.compile(r"^(License\b|Classifier: License|Home-page|Project-URL)(?!: UNKNOWN)", re.M)
 _PRIVATE_FIELD = re.compile(r"^(Requires-Dist: gpsl(?![\w.-])|Classifier: Private ::)", re.MULTILINE)
 _TOP_LEVEL_NAME = re.compile(r"^\w+(?=/|\.py,)", re.MULTILINE)

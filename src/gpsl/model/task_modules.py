@@ -22,11 +22,11 @@ _get_library_code = SourceFileLoader.get_code
 class TaskModules:
     def __init__(self) -> None:
         self._module_name = ""
-        """That of the Task which `import_module` has executed last."""
+        """The module name of the Task which `import_module` has executed last."""
         self._files: dict[Path, SourceFile] = {}
-        """Those of that Task."""
+        """The source files of the Task in `_module_name`."""
         self._executed_files: list[SourceFile] = []
-        """Those that its import has run."""
+        """The source files that the Task's import has run."""
         self._codes: dict[str, TaskCode] = {}
         """By the name of a Task's module, once its import has ended."""
 

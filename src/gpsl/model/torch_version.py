@@ -3,4 +3,5 @@
 import torch
 
 IS_TESTED_VERSION = torch.__version__.startswith(("2.13.", "2.14."))
-"""With any other version, that code takes a slower path through the public interface."""
+"""Whether torch's private interfaces are tested with this version. Otherwise their callers use the slower
+public ones."""

@@ -78,7 +78,10 @@ def find_stall(link: LinkProfile, time_s: float) -> tuple[float, float]:
 
 
 def disable_stalls(workload: Workload, is_disabled: list[bool]) -> Workload:
-    """Each table keeps its index, which seeds its traces."""
+    """Return `workload` with the selected stall tables disabled.
+
+    Each table keeps its index, which seeds its traces.
+    """
     pairs = zip(workload.stalls, is_disabled, strict=True)
     stalls = tuple(replace(table, fraction=0) if flag else table for table, flag in pairs)
     return replace(workload, stalls=stalls)

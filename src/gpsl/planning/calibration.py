@@ -32,7 +32,8 @@ from gpsl.simulation.workload_files import build_run_settings
 
 MIN_PERIOD_WINDOWS = 2
 MIN_PERIOD_S = 4.0
-"""One such period warms up the caches and the memory pools, and the next is measured."""
+"""The minimum length of a period. The first warms up the caches and the memory pools, and the next is
+measured."""
 EPOCHS = 10**4
 
 

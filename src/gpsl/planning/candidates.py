@@ -31,7 +31,7 @@ SCHEDULE_KEYS = (
     "client_training_fraction",
 )
 ROUND_FACTORS = (256, 64, 16, 4, 2, 1, 1 / 2, 1 / 4, 1 / 8)
-"""Each gives the automatic schedule's ramp with this many times the rounds of a small client half."""
+"""The candidates' factors on the rounds that the automatic schedule gives a small client half."""
 RAMP_DEPTHS = (2, 3, 4)
 UNDELAYED_WINDOW_STEPS = (2, 4, 8, 16, 32)
 """At a depth of 1, for a model that tolerates no delay. See journal/decisions/schedule-search.md."""

@@ -25,7 +25,8 @@ class Cut(msgspec.Struct, frozen=True):
     """A lower bound for the most recoverable tensor of the inputs. None if it was not tested."""
     recoveries: list[Recovery]
     recoverable_at_most: float = 1.0
-    """No test can lower this. It keeps a reader of the JSON from taking the lower bound for an estimate."""
+    """The upper bound, which no test can lower. It keeps a reader of the JSON from taking the lower bound for
+    an estimate."""
 
 
 @torch.no_grad()

@@ -56,7 +56,7 @@ class LocalRunResult(msgspec.Struct, frozen=True):
     windows: list[WindowPlan]
     last_schedule: WindowSchedule
     abandoned_windows: list[WindowPlan] = []
-    """Those of the run before, if its trial failed."""
+    """The windows of the abandoned run that this one replaced, if any."""
 
 
 def train_local_run(

@@ -35,7 +35,10 @@ _Draw = tuple[int, Array, Array]
 
 
 def list_client_contexts(sample_counts: Array, data_directories: Sequence[Path]) -> list[ClientContext]:
-    """With directories, each is one client, whatever the number of `sample_counts`."""
+    """Return a context for each client.
+
+    Each of `data_directories` is one client, whatever the number of `sample_counts`.
+    """
     directories: Sequence[Path | None] = data_directories or [None] * len(sample_counts)
     counts = sample_counts.tolist() if len(sample_counts) == len(directories) else [None] * len(directories)
     return [

@@ -19,7 +19,7 @@ LIMITS = (
 
 
 def format_share(share: float) -> str:
-    """Only a nearly exact copy rounds up to 100%."""
+    """Format `share` as a percentage. Only a nearly exact copy rounds up to 100%."""
     return f"{math.floor(100 * share + 0.05)}%"
 
 

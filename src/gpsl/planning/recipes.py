@@ -33,7 +33,7 @@ class Recipe(msgspec.Struct, frozen=True):
     download_bytes: int
     """Like `upload_bytes`, of all clients."""
     dropped_samples: int
-    """Those that clients are expected to lose by their timeouts."""
+    """The samples that clients are expected to lose by their timeouts."""
 
     @classmethod
     def from_timing(cls, name: str, workload: Workload, timing: Timing) -> "Recipe":

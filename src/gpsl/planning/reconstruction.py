@@ -46,17 +46,17 @@ ASPECT_BONUS = 0.05
 """If no linear fit is clearly better, the network gets the layout with the aspect ratio of the input."""
 MIN_CONCLUSIVE_SHARE = 0.5
 COMPLETE_SHARE = 0.99
-"""From this result on, no further method is tried."""
+"""The recovered share from which no further method is tried."""
 
 
 class Recovery(msgspec.Struct, frozen=True):
     """The result for one tensor of the inputs."""
 
     input_name: str
-    """Its path in the inputs, such as `['ids']`. Empty if the inputs are one tensor."""
+    """The input's path in a sample, such as `['ids']`. Empty if the inputs are one tensor."""
     kind: InputKind
     recoverable_at_least: float
-    """From 0 to 1, which is an exact copy; see `compute_recovered_share`."""
+    """The recovered share, from 0 to 1 for an exact copy; see `compute_recovered_share`."""
     training_sample_count: int
     held_out_count: int
 

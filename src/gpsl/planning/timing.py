@@ -54,7 +54,7 @@ class Costs:
     activation_bytes: int = 0
     """One sample's activations and label. Bytes on a client's link count after compression."""
     stored_row_bytes: int = 0
-    """The same without compression."""
+    """`activation_bytes` without compression."""
     activation_gradient_bytes: int = 0
     weight_bytes: int = 0
     weight_gradient_bytes: int = 0
@@ -95,7 +95,7 @@ class SharedMachine:
 @dataclass(frozen=True)
 class Timing:
     train_s: float
-    """From the first request to the last commit."""
+    """The time from the first request to the last commit."""
     busy_s: dict[str, float]
     """The time for which each resource works. Each is a lower bound on `train_s`."""
     upload_bytes: Floats
@@ -119,7 +119,10 @@ class Timing:
 def estimate_timing(
     workload: Workload, windows: Iterable[WindowPlan], costs: Costs, machine: SharedMachine | None = None
 ) -> Timing:
-    """Without `machine`, each client and each replica has a machine of its own."""
+    """Return the modelled time of `windows`.
+
+    Without `machine`, each client and each replica has a machine of its own.
+    """
     windows = list(windows)
     simulated_windows: list[tuple[WindowPlan, float]] = []
     series = [

@@ -105,13 +105,14 @@ class Hello(Message, tag="Hello"):
     """The highest version that the sender speaks."""
     release: Annotated[str, Meta(max_length=64)] = FIRST_RELEASE
     revocations: Annotated[list[SignedRevocations], Meta(max_length=MAX_HELLO_LISTS)] | None = None
-    """Those that the sender has stored. With None, it gets no `RevocationUpdate`."""
+    """The revocation lists that the sender has stored. With None, it gets no `RevocationUpdate`."""
     min_protocol_version: int | None = None
     """The lowest version that the sender speaks. None means `protocol_version`."""
     task_digest: Annotated[str, Meta(max_length=64)] | None = None
-    """That of the imported Task code, or "" without any. None unless this is a client's main connection."""
+    """The digest of the imported Task code, or "" without any. None unless this is a client's main
+    connection."""
     training_hours: Annotated[str, Meta(max_length=1000)] = ""
-    """Those of the client's policy. Outside them it opens no session."""
+    """The hours of the client's policy. Outside them it opens no session."""
     time_zone: Annotated[str, Meta(max_length=100)] = ""
 
     def supports_version(self, version: int) -> bool:
@@ -185,10 +186,11 @@ class ForwardReply(Message, tag="ForwardReply"):
     request_key: RequestKey
     activations: memoryview
     labels: memoryview
-    """Those of all requested rows."""
+    """The labels of all requested rows."""
     first_row: Count = 0
     layout: Layout | None = None
-    """That of the rows, if there are any. Their byte count does not show a dtype or a transposed shape."""
+    """The layout of the rows, if there are any. Their byte count does not show a dtype or a transposed
+    shape."""
     checksums: PassChecksums = PassChecksums()
 
 
@@ -259,7 +261,7 @@ class RowPart(Message, tag="RowPart"):
     indices: memoryview
     """The uint32 index in the sample list of each rank, readable or not."""
     layout: Layout | None
-    """It may be None if every sample of the part is unreadable."""
+    """The layout of the rows. It may be None if every sample of the part is unreadable."""
     unreadable_rows: list[Count] = msgspec.field(default_factory=list)
     """The ascending offsets in `indices` of the samples that `activations` and `labels` omit."""
     detail: Detail = ""
@@ -458,7 +460,7 @@ class RowRequest(Message, tag="RowRequest"):
     weights: memoryview
     """Empty if they are those of the session's previous `RowRequest`."""
     allocation: Allocation
-    """It may be that of an epoch which has not opened yet."""
+    """The client's allocation, possibly in an epoch that has not opened yet."""
     first_rank: int
     row_count: int
     part_rows: int
@@ -519,7 +521,8 @@ class ValidationRequest(Message, tag="ValidationRequest"):
     max_rows: int
     is_paced: bool = False
     max_row_bytes: int | None = None
-    """No accepted layout has larger rows. A client that has them replies with its layout and no row."""
+    """The row size of the largest accepted layout. A client with larger rows replies with its layout and no
+    row."""
     split_context: SplitContext = SplitContext()
 
 

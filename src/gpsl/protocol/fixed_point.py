@@ -36,7 +36,8 @@ _BOUND_UNITS = 2.0 ** np.arange(-172, 117, 8)
 magnitudes reaches `_MIN_BOUND_WORD` in some unit, and has not wrapped around in the coarsest of those."""
 _MIN_BOUND_WORD = 2**22
 _NOISE_DEVIATION = 2.0
-"""With this Gaussian noise before each rounding, the rounding errors in a sum say nothing about its terms."""
+"""The standard deviation of the Gaussian noise that is added before each rounding, so that the rounding
+errors in a sum say nothing about its terms."""
 _MAX_NOISE = 16
 _DITHER_FRACTION = 2.0**-16
 """A magnitude grows by a random share of this, so the low bits of a sum do not show its smallest term."""

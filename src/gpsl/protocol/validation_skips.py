@@ -31,7 +31,7 @@ class SummaryHeader(msgspec.Struct, frozen=True, array_like=True):
     run_id: bytes
     sample_count: int
     skipped_count: int
-    """Without the copies of trained images, which only an evaluation finds."""
+    """The number of skipped samples, without the copies of trained images, which only an evaluation finds."""
     skip_cause: SkipCause | None
 
 

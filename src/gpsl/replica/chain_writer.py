@@ -20,7 +20,7 @@ class ChainWriter:
     def __init__(self, files: ReplicaFiles, repair_entry: Callable[[int], None] = lambda _: None) -> None:
         """`repair_entry` gets the index of a corrupt log entry."""
         self.problem = ""
-        """Not empty while the files lack links."""
+        """The reason why the chain files lack links, or an empty string."""
         self._files = files
         self._chain: tuple[bytes, ChainFile] | None = None
         self._writes: deque[tuple[bytes, int, bytes]] = deque()

@@ -251,7 +251,10 @@ class _ReplicaProcess:
         self._coordinator.handle_trainer_reply(reply)
 
     async def _replace_exited_trainer(self, exit_deadline: float) -> None:
-        """Until the used trainer has exited, it may write to the arena, and it holds the device's memory."""
+        """Start a new trainer once the used one has exited.
+
+        Until the used trainer has exited, it may write to the arena, and it holds the device's memory.
+        """
         process = self._children["trainer"][0].process
         if process.poll() is not None:
             self._start_trainer()
@@ -405,7 +408,7 @@ def _open_prefetch_directory(config: ReplicaConfig, stack: ExitStack) -> Path:
 
 
 async def _attach_children(children: list[tuple[Child, Connection]]) -> None:
-    """Their messages wait until the coordinator is ready for them."""
+    """Connect the child processes. Their messages wait until the coordinator is ready for them."""
     for child, connection in children:
         connection.on_open = functools.partial(lambda opened: opened.transport.pause_reading(), connection)
         await attach_local_socket(child.socket, connection)

@@ -11,7 +11,7 @@ import numpy as np
 
 WINDOW_COUNT = 24
 MIN_CLIENT_WINDOWS = 3
-"""One stall could explain fewer, so their client counts as a typical one."""
+"""The windows that a client needs for an estimate of its own. One stall could explain fewer."""
 STANDARD_ERROR_COUNT = 2
 SLOPE_QUANTILE = 0.4
 """Both make the estimates low, because the largest of many is extrapolated a thousandfold."""

@@ -10,7 +10,8 @@ from gpsl.schedule.memory import TensorSizes
 OPERATIONS_PER_PRODUCT = 6
 """A multiplication and an addition in the forward pass, and twice that in the backward pass."""
 OPERATIONS_PER_PARAMETER = 300
-"""These take as long as the memory traffic for a parameter's gradient and its optimizer step."""
+"""The operations that take as long as the memory traffic for a parameter's gradient and its optimizer
+step."""
 MIN_OPERATIONS_BY_THREAD_COUNT = {1: 0.0, 4: 2e9, 8: 16e9, 16: 64e9}
 """Two threads would only make up for the native matrix product, which needs a single one."""
 

@@ -38,7 +38,7 @@ def _format_seconds(seconds: float) -> str:
 
 
 class ProgressDisplay(logging.Handler):
-    """Also prints the simulation's log records, above the live line."""
+    """Shows a live progress line, and prints the simulation's log records above it."""
 
     def __init__(self) -> None:
         super().__init__(logging.INFO)

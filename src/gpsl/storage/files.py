@@ -126,7 +126,7 @@ class FileContent(NamedTuple):
     data: bytes
     """Has zeros in each unreadable sector."""
     unreadable_ranges: Sequence[range] = ()
-    """Their content is unknown: a later read may return intact data."""
+    """The byte ranges whose content is unknown: a later read may return intact data."""
     read_error: str = ""
 
 

@@ -58,7 +58,7 @@ class DiskFiles:
         self._supports_holes = False
 
     def measure_free_bytes(self) -> int:
-        """Also create the directory, if it is missing."""
+        """Return the free bytes of the directory's file system. Create the directory if it is missing."""
         self._directory.mkdir(0o700, exist_ok=True)
         status = os.statvfs(self._directory)
         return status.f_bavail * status.f_frsize

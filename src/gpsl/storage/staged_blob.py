@@ -34,7 +34,10 @@ class StagedBlob:
                 self._hashed_count += 1
 
     def write_new_chunks(self) -> None:
-        """After an error, such as a full disk, the whole blob is left to `store_blob`."""
+        """Write the chunks that have arrived.
+
+        After an error, such as a full disk, the whole blob is left to `store_blob`.
+        """
         with self._file_lock:
             if self._may_write_early:
                 try:

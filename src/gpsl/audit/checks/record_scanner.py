@@ -29,7 +29,7 @@ class FileIndex:
 
     path: Path
     last_link_count: int = 0
-    """That of the file's last record."""
+    """The link count of the file's last record."""
     byte_ranges: dict[int, list[tuple[int, int]]] = field(default_factory=dict)
     """By segment."""
 
@@ -41,7 +41,7 @@ class FileIndex:
 class ScannedFile(NamedTuple, Generic[Record]):
     file_index: FileIndex
     records: list[Record]
-    """Those of one segment, in the file's order."""
+    """The records of one segment, in the file's order."""
 
 
 @dataclass

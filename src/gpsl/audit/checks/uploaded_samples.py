@@ -26,7 +26,7 @@ _NO_INDEX = 2**32 - 1
 
 
 class UploadedSamples(NamedTuple):
-    """Those of one client's stored rows in a segment for which it has a record."""
+    """A client's stored rows in one segment that have an upload record."""
 
     rows: Array
     epochs: Array

@@ -97,7 +97,7 @@ class EpochReplay:
         """The planned rows of each void sample whose slot is ahead, by `client << 32 | position`."""
         self._void_counts = np.zeros(client_count, np.int64)
         self._drawn_keys: set[int] = set()
-        """Those of them that a hole has drawn, so that they have left the pool."""
+        """The sample keys that were drawn as substitutes, and so have left the pool."""
         self._next_positions = np.zeros(client_count, np.int64)
         self._undrawn = self.registered - self.head_counts
         self._block_count = 0
@@ -420,7 +420,10 @@ class EpochReplay:
 
 
 def _has_same_head(new: Allocation, old: Allocation | None) -> bool:
-    """Only the client knows which of the head's samples a changed list has, and at which indices."""
+    """Return whether a changed sample list keeps the head.
+
+    Only the client knows which of the head's samples a changed list has, and at which indices.
+    """
     if old and new.keeps_indices(old):
         return (new.head_count, new.excluded, new.head_indices) == (old.head_count, old.excluded, ())
     return new.head_count == len(new.head_indices) <= (old.head_count if old else 0)

@@ -26,7 +26,7 @@ class Segment:
             *(history.window_steps[[windows.start, windows.stop]] * history.batch_size).tolist()
         )
         self.opened_epochs = [epoch for epoch in history.epochs if epoch.first_row in self.rows]
-        """Those whose first row, and so whose head, is in this segment."""
+        """The epochs whose first row, and so whose head, is in this segment."""
         self.commits = history.commits[windows.start : windows.stop]
         """Indexed from `windows.start`."""
         self.row_clients = history.row_clients[self.rows.start : self.rows.stop]

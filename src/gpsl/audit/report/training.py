@@ -21,7 +21,7 @@ _PREFERRED_METRICS = ("accuracy", "auroc_mean")
 class Failover(NamedTuple):
     step: int
     time: float
-    """That of the last commit before the leader change."""
+    """The time of the last commit before the leader change."""
     gap_s: float
 
 

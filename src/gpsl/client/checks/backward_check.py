@@ -16,7 +16,8 @@ from gpsl.model.gradients import compute_gradient
 from gpsl.model.object_kinds import is_searched_module
 
 _ROW_NORMS = [16.0**exponent for exponent in range(-3, 4)]
-"""One of them is just above a clipping threshold, where the clipped gradient is not yet negligible."""
+"""The norms of the test gradients. One is just above a clipping threshold, where the clipped gradient is not
+yet negligible."""
 _PARAMETER_TOLERANCE = 0.03
 _MODEL_TOLERANCE = 0.002
 """A bias before a normalization layer has a gradient of rounding errors, possibly those of bfloat16."""

@@ -25,7 +25,7 @@ _MAX_RELATIVE_DIFFERENCE = 1e-3
 _PROBE_GRADIENT = 2.0**10
 """Above any clipping threshold, and exact in float16."""
 _NOISE_TYPES = (torch.nn.Dropout, torch.nn.GRU, torch.nn.LSTM, torch.nn.RNN, torch.nn.RReLU)
-"""Their training mode only adds independent noise to each element."""
+"""The module types whose training mode only adds independent noise to each element."""
 
 RunPass = Callable[[Any], torch.Tensor]
 """Runs the client model on collated inputs, always from the same weights and random state."""
@@ -213,7 +213,10 @@ def _select_read_entries(code: CodeType, name: str, value: object) -> object:
 
 
 def _describe_new_scalar(earlier_ids: Container[int]) -> str | None:
-    """Only a Python object's reference counts. The graph of a cached tensor may hold a scalar too."""
+    """Describe a new scalar tensor that a Python object references.
+
+    The graph of a cached tensor may hold a scalar too, which does not count.
+    """
     gc.collect(1)
     tensors = _find_differentiable_tensors()
     for key in tensors:

@@ -17,7 +17,8 @@ from gpsl.model.task_modules import TASK_MODULES
 from gpsl.source_code import SERVER_VALUE_CHANGE
 
 CHECKED_LOAD_COUNT = 8
-"""Each check takes two snapshots, which is too slow for every step."""
+"""The number of sample loads that are checked. A check takes two snapshots, which is too slow for every
+step."""
 _DATASET_METHODS = ("load_dataset", "load_validation_dataset", "get_sample_ids")
 _SERVER_METHODS = [
     name for name, value in vars(Task).items() if callable(value) and name not in _DATASET_METHODS

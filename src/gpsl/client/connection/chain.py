@@ -45,7 +45,7 @@ class _Segment:
         self._storage, self._name, self.store = storage, name, store
         self.link_count, self.chain_hash = store.prefix.link_count, store.prefix.chain_hash or run_id
         self._leaves: list[bytes] = []
-        """Those of the blocks after the prefix."""
+        """The Merkle leaves of the blocks after the prefix."""
         for links in chain.iterate_pages(store, self.link_count, store.get_link_count()):
             self._count_links(links)
         if len(self._leaves) >= MAX_SEGMENT_BLOCKS:
@@ -89,7 +89,8 @@ class ClientChain:
             HISTORY_NAME, ChainPrefix(), b""
         )
         self._history = self._head = _Segment(storage, HISTORY_NAME, history, run_id)
-        """Without skipped links, both are the same segment."""
+        """The oldest and the newest segment of the chain. They are the same segment unless links were
+        skipped."""
         self._proven_digests: dict[int, bytes] = {}
         """The weights digests of the latest inclusion proofs, by version."""
         if head := storage.open_segment(HEAD_NAME):

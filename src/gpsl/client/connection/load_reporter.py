@@ -18,7 +18,7 @@ from gpsl.transport.connection import Connection
 from gpsl.transport.dialing import Address
 
 ConnectFunction = Callable[[int, Address, Callable[[Any], None]], Awaitable[Connection]]
-"""Its last argument receives each message, and then the connection's error or None."""
+"""Opens a connection. Its last argument receives each message, and then the connection's error or None."""
 
 
 class LoadReporter:

@@ -77,7 +77,8 @@ class ComputeResources:
         self._jobs: list[tuple[Priority, int, Iterator[None]]] = []
         self._job_numbers = itertools.count()
         self.backlog_until = 0.0
-        """Until then, received messages may have waited for a long slice: for as long again as it took."""
+        """The time until which received messages may have waited for a long slice: its end plus its
+        duration."""
         self._loop = asyncio.get_running_loop()
         self.load_timer = LoadTimer(self._loop)
         self.directory = WorkingDirectory()
@@ -191,7 +192,7 @@ class ClientRunner:
         self._config = config
         self._hours = config.policy.parse_hours()
         self._task_digest = ""
-        """That of the imported Task code, for `Hello`."""
+        """The digest of the imported Task code, for `Hello`."""
         self._resources = resources
         self._dialer = dialer or Dialer()
         self._on_failure = on_failure

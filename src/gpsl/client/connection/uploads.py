@@ -15,7 +15,7 @@ class UploadQueue:
     def __init__(self) -> None:
         self._upload_ids = itertools.count()
         self._uploads: dict[int, tuple[int, int, deque[wire.ClientMessage]]] = {}
-        """Each one's window, bytes per part, and remaining parts."""
+        """For each upload, its window, bytes per part, and remaining parts."""
         self._row_replies: dict[int, deque[tuple[wire.RowReply, int]]] = {}
         """The held ones of each request, with their window. A grant of any of them releases the oldest."""
 

@@ -31,7 +31,8 @@ class DatasetSource:
     _deterministic_epoch: int | None = None
     """The epoch that was loaded last, if loading it drew no random numbers."""
     _last_epoch: int | None = None
-    """That of this client's last `load_dataset` call, unless the call failed or had another epoch's seed."""
+    """The epoch of this client's last `load_dataset` call, unless the call failed or had another epoch's
+    seed."""
     _validation_call_count: int = 0
 
     def __post_init__(self) -> None:

@@ -66,16 +66,16 @@ class EpochData:
     """The list of the dataset as it was loaded."""
     needs_use_log: bool = False
     initial_fingerprints: dict[int, bytes] = dataclasses.field(default_factory=dict)
-    """Those of a few rows. There are none for a dataset with `has_fixed_order`."""
+    """The fingerprints of a few rows. Empty for a dataset with `has_fixed_order`."""
     call_count: int = 0
     """`DatasetSource.call_count` when the epoch was last selected."""
     needs_load: bool = False
     """Whether the last repetition of the load has failed."""
     content_probes: bytes = b""
-    """Those of `current_list`, once an inventory has reported them."""
+    """The content probes of `current_list`, once an inventory has reported them."""
     label_magnitude: float = 0.0
     split_listings: dict[bytes, SplitListing] = dataclasses.field(default_factory=dict)
-    """That of the first load, by the digest of its list, until it is recorded."""
+    """The split listing of the first load, by the digest of its list, until it is recorded."""
     split_summary: bytes = b""
     found_samples: list[int] | None = None
     """The indices of the boundary step's samples. Their search may outlast the inventory's connection."""
@@ -92,11 +92,11 @@ class EpochData:
     tail_images: dict[tuple[ChunkKey, bytes], dict[int, ImageSize]] = dataclasses.field(default_factory=dict)
     """The pixel digests of each of `tail_batches`."""
     tail_fingerprints: dict[tuple[int, ...], dict[int, bytes]] = dataclasses.field(default_factory=dict)
-    """Without ids: the fingerprints of that part, by its indices."""
+    """For a dataset without ids, the fingerprints of the epoch's tail, by its indices."""
     reload_at: float = 0.0
-    """From this monotonic time on, any burst of missing rows discards the dataset."""
+    """The monotonic time from which any burst of missing rows discards the dataset."""
     failed_requests: set[tuple[int, int, int]] = dataclasses.field(default_factory=set)
-    """Those with a burst of missing rows. The leader repeats one while it waits for the rows."""
+    """The requests with a burst of missing rows. The leader repeats one while it waits for the rows."""
 
     def record_fingerprints(self) -> None:
         if not getattr(self.dataset, "has_fixed_order", False):

@@ -25,7 +25,7 @@ _FILE_ERRNOS = (
     errno.ENAMETOOLONG,
     errno.EINVAL,
 )
-"""These can concern one file. A missing mount raises them too, but for many."""
+"""The error numbers that can concern one file. A missing mount raises them too, but for many."""
 
 
 def find_host_error(error: BaseException) -> BaseException | None:

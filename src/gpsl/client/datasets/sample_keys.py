@@ -34,7 +34,7 @@ class SlowDatasetError(Exception):
 
 
 class SampleIds(NamedTuple):
-    """Each array has one entry for each row of a dataset."""
+    """The ids of a dataset's samples. Each array has one entry for each row."""
 
     keys: Array
     stems: Array

@@ -77,7 +77,8 @@ class UseLog:
         self._entries = _read_entries(path)
         self._written_bytes = len(self._entries)
         self._indices_by_input: dict[bytes, tuple[int, ...]] = {}
-        """Those to load again when the input recurs. Each is loaded once, so duplicates take linear time."""
+        """The indices to load again when the input recurs. Each is loaded once, so duplicates take linear
+        time."""
         self._refused_indices: Sequence[int] = ()
 
     @property

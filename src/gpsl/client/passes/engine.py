@@ -132,16 +132,16 @@ class ClientEngine:
                 lambda: load_task(settings)
             )
         self.last_loaded_epoch: int | None = None
-        """That of the last `load_dataset` call on `task`, for any client."""
+        """The epoch of the last `load_dataset` call on `task`, for any client."""
         self.load_count = 0
         self.client_indices: set[int] = set()
         """The clients that use `task`. Only a simulation has several."""
         self.modified_dataset_types: set[type] = set()
-        """Those whose loading has changed a stored sample, which `task` may have cached."""
+        """The dataset types whose loading has changed a stored sample, which `task` may have cached."""
         self.loaded_clients: set[int] = set()
         """The clients whose `load_dataset` has run on `task`, with no attribute overwritten since."""
         self.output_shape: tuple[int, ...] = ()
-        """That of one row in the last forward or validation pass."""
+        """The shape of one row in the last forward or validation pass."""
         self.cache = cache or PassCache(may_grow=False)
         self._graph_bytes_per_input_byte = 0.0
         """0 if no graph is retained."""
@@ -161,7 +161,10 @@ class ClientEngine:
 
     @contextlib.contextmanager
     def forbid_weight_changes(self, method_name: str) -> Iterator[None]:
-        """Each pass loads the committed weights, which would silently undo such a change."""
+        """Raise an error if the block changes a weight.
+
+        Each pass loads the committed weights, which would silently undo that.
+        """
         self._codec.load_weights(self._initial_weights)
         yield
         if name := self._codec.find_changed_tensor(self._initial_weights):
@@ -224,7 +227,10 @@ class ClientEngine:
             self._probe_graph(inputs, other_inputs)
 
     def _check_independence(self, run_pass: RunPass, inputs: Any, other_inputs: Any) -> None:
-        """With packed sequences, the other samples decide which random numbers a sample's dropout gets."""
+        """Check that a sample's output does not depend on the other samples.
+
+        With packed sequences, the other samples decide which random numbers a sample's dropout gets.
+        """
         try:
             check_sample_independence(run_pass, inputs, other_inputs)
         except TaskError:
@@ -395,7 +401,7 @@ class ClientEngine:
         return type(inputs) is torch.Tensor and has_only_pure_layers(self._model)
 
     def _run_model(self, weights: memoryview, inputs: Any, key: ChunkKey | None) -> torch.Tensor:
-        """Without `key`, the random generators are not seeded."""
+        """Run the client half. If `key` is None, the random generators are not seeded."""
         self._codec.load_weights(weights)
         return self._run_loaded_model(inputs, key)
 

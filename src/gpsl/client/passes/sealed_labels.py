@@ -17,12 +17,15 @@ MIN_READ_BYTES = 2**14
 
 
 class SealedLabels:
-    """Without a record of them the current labels stay, and the leader detects a difference."""
+    """Restores the recorded labels of a sealed window.
+
+    Without a record the current labels stay, and the leader detects a difference.
+    """
 
     def __init__(self, run_directory: Path) -> None:
         self._run_directory = run_directory
         self._records: dict[int, list[SampleRecord]] = {}
-        """Those of the uncommitted windows, by window, oldest first."""
+        """The sample records of the uncommitted windows, by window, oldest first."""
         self._min_loaded_version = math.inf
         """`_records` has the stored records of the windows with this weights version or a later one."""
 

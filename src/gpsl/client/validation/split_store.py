@@ -57,10 +57,10 @@ class _Version(msgspec.Struct, frozen=True):
 class _RunFile(msgspec.Struct, frozen=True):
     format_version: Literal[1]
     versions: tuple[_Version, ...] = ()
-    """With the last inventory, which may not commit, and without it."""
+    """The split's versions with and without the last inventory, which may not commit."""
     epoch: int = 0
     is_split_random: bool = False
-    """That of `DatasetSource`, which a process cannot determine while validation fails."""
+    """The flag of `DatasetSource`, which a process cannot determine while validation fails."""
     copied_keys: frozenset[int] = frozenset()
     """Of validation images whose pixels were trained on. Summaries omit them, since pixels can be lost."""
 
@@ -114,7 +114,10 @@ class SplitStore:
         return summary
 
     def record_reload(self, listing: SplitListing) -> None:
-        """Without ids, an epoch that is loaded again may have other samples than at its inventory."""
+        """Record the listing of a reloaded epoch.
+
+        Without ids, an epoch that is loaded again may have other samples than at its inventory.
+        """
         stored = self._read_file()
         versions = tuple(
             self._add_listing(version, listing, version.history.steps[-1])

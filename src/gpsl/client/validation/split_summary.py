@@ -31,7 +31,7 @@ _DIGEST_BYTES = 4
 class SplitSummary(SummaryHeader, frozen=True):
     step: int
     listing_digest: bytes = b""
-    """It distinguishes two inventories of one `step`."""
+    """The listing's digest, which distinguishes two inventories of one `step`."""
     training_digest: bytes = b""
     """Of the training keys. Empty if a sample has left the training data, or validation has a copy of one."""
     buckets: bytes = b""

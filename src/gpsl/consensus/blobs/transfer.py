@@ -30,7 +30,7 @@ class _OutgoingBlob:
 @dataclass
 class _IncomingBlob:
     key: bytes
-    """Its prefix id, or else its digest."""
+    """The blob's prefix id, or else its digest."""
     has_prefix: bool
     chunks: list[Buffer] = field(default_factory=list)
     received_bytes: int = 0
@@ -191,7 +191,10 @@ class BlobReceiver:
             self._log.blobs.discard_staged_blob(blob.staged)
 
     def discard_prefixes(self, leader_id: int | None) -> None:
-        """Only the leader can still complete its prefix."""
+        """Discard the incomplete prefixes of other senders than `leader_id`.
+
+        Only the leader can still complete its prefix.
+        """
         for peer_id, blob in list(self._partial_blobs.items()):
             if blob.has_prefix and peer_id != leader_id:
                 self.discard_partial_blob(peer_id)

@@ -156,7 +156,8 @@ class Leader:
         self.followers: dict[int, Progress] = {}
         self.update_followers()
         self.transfer: Transfer | None = None
-        """Once set, proposals are ignored, so that the successor's log can catch up."""
+        """The leadership transfer in progress. Once set, proposals are ignored, so that the successor's log
+        can catch up."""
         self._disk_monitor = DiskLagMonitor(log, clock)
         self._reads: deque[tuple[int, int]] = deque()
         """Pairs of read id and the commit index at its request."""

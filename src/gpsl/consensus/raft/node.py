@@ -81,7 +81,7 @@ class Raft:
         self.leader_id: int | None = None
         self._term_leader_id: int | None = None
         self._conflict_time: float | None = None
-        """Since when this term's leader lacks an entry that is committed here."""
+        """The time since which this term's leader lacks an entry that is committed here."""
         self.is_application_ready = False
         self.application_problem = ""
         # A follower acknowledges entries without waiting for its vote file, so the log's term can be higher.
@@ -271,7 +271,10 @@ class Raft:
         )
 
     def _is_eligible(self) -> bool:
-        """Until its removal commits, a replica may have the only log that can win an election."""
+        """Return whether this replica may campaign.
+
+        Until its removal commits, a replica may have the only log that can win an election.
+        """
         log = self._log
         is_leaving = log.replicas.phase == "leaving" and self.replica_id in log.replicas.addresses
         return log.replicas.is_voter(self.replica_id) or (

@@ -61,7 +61,7 @@ class Startup:
         self._bundle_replicas = bundle_replicas
         self._committed_replicas = bundle_replicas
         self._sender_ids: set[int] = set()
-        """They may belong to a set in the gap."""
+        """The senders of the received messages, which may belong to a replica set in the gap."""
         self._file_system = file_system
         self._network = network
         self._application = application

@@ -83,7 +83,8 @@ class LogGap:
     """
 
     error: CorruptLogError
-    """Its index is below `first_index` if the invalid records begin before the checkpoint."""
+    """The error of the first invalid record. Its index is below `first_index` if the invalid records begin
+    before the checkpoint."""
     first_index: int
     last_index: int
     later_terms: list[TermId]

@@ -22,7 +22,7 @@ class LeadSummary(msgspec.Struct, frozen=True):
     min_lead_steps: int
     mean_lead_steps: int
     limiting_clients: list[int]
-    """Those that most often had the least lead."""
+    """The clients that most often had the least lead."""
 
 
 class RecordActivity(BaseCommand, frozen=True, tag="RecordActivity"):

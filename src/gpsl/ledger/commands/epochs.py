@@ -23,7 +23,7 @@ class Allocation(msgspec.Struct, frozen=True, array_like=True):
     max_input_magnitude: float | None = None
     """The client holds back a window with a larger input value."""
     max_label_magnitude: float | None = None
-    """It holds back every window while `ContentProbes.label_magnitude` is larger."""
+    """The limit on a label's magnitude. No window trains while `ContentProbes.label_magnitude` is larger."""
     head_indices: tuple[int, ...] = ()
     """The head's samples, if it was drawn from another sample list before a `ReopenEpoch`."""
     is_reordered: bool = False
@@ -48,7 +48,8 @@ class RecordedInventory(msgspec.Struct, frozen=True, array_like=True):
     """A client's inventory of a later epoch, from which a leader can open that epoch without the client."""
 
     allocation: Allocation
-    """It has no head. Its limits apply to the rows that the client uploads before the epoch opens."""
+    """The client's allocation, without a head. Its limits apply to the rows that are uploaded before the
+    epoch opens."""
     layout: Layout | None
     input_magnitude: float
     label_magnitude: float
@@ -107,7 +108,7 @@ class VoidOpening(BaseCommand, frozen=True, tag="VoidOpening"):
     client: int
     detail: str
     indices: tuple[int, ...] = ()
-    """Those of the unreadable samples, for the client's `RecordedInventory`."""
+    """The indices of the unreadable samples, for the client's `RecordedInventory`."""
 
 
 class DrawBlock(BaseCommand, frozen=True, tag="DrawBlock"):

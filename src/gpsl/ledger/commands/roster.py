@@ -44,7 +44,7 @@ class RestoreRevocations(BaseCommand, frozen=True, tag="RestoreRevocations"):
 
     revocations: list[Revocation]
     revoked_clients: list[int]
-    """Those that lose their last certificate."""
+    """The clients that lose their last certificate."""
 
 
 class RevokeCertificates(BaseCommand, frozen=True, tag="RevokeCertificates"):

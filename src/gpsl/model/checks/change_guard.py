@@ -132,7 +132,10 @@ class ChangeGuard:
         self._late_namespaces[key] = _Observation(owner, checksum)
 
     def _is_reachable(self, value: object, namespaces: Namespaces) -> bool:
-        """Only the Task holds objects for other code than the steps, such as its dataset methods."""
+        """Return whether a training step can reach `value`.
+
+        Only the Task holds objects for other code than the steps, such as its dataset methods.
+        """
         if "" not in namespaces or namespaces[""].instance is not self._task:
             return True
         if id(value) not in self._unreachable_objects:

@@ -21,7 +21,7 @@ from gpsl.model.object_kinds import is_module_namespace, is_user_module, list_sl
 
 _CONSTRUCTOR_NAMES = ("__init__", "__post_init__", "build_client_model", "build_server_model")
 _NEUTRAL_BASE_MODULES = ("abc", "typing", "gpsl.model.task")
-"""Their classes read no attribute that a subclass adds."""
+"""The modules whose classes read no attribute that a subclass adds."""
 _UNSEARCHED_TYPES = (type, types.ModuleType, types.FrameType, logging.Logger, str, int, float)
 
 

@@ -30,7 +30,7 @@ class ReadValues:
         self._modules = modules
         self._names = {"forward", "__call__", "training"}
         self._excluded_names: set[str] = set()
-        """Those that the code assigns itself or fills, as for a cache."""
+        """The attribute names that the code assigns itself or fills, as for a cache."""
         self._namespaces: dict[int, tuple[str, Mapping[str, Any]]] = {}
         self._parameters = {
             f"{path}.{name}.requires_grad": parameter

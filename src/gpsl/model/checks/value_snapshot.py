@@ -42,7 +42,7 @@ _UNRECORDED_TYPES = (
     torch.Generator,
     logging.Logger,
 )
-"""Each process has its own."""
+"""The types whose values are not recorded, because each process has its own."""
 _MISSING = object()
 
 _Getter = Callable[..., object]
@@ -66,14 +66,14 @@ class ValueSnapshot:
         self.getters: dict[object, Callable[[], object]] = {}
         """The cached properties, and the functions without arguments that may fill a cache."""
         self.cached_calls: dict[object, functools.partial[object]] = {}
-        """Each returns an entry of a `functools.lru_cache` function. `values` has the same key."""
+        """Calls that each return an entry of a `functools.lru_cache` function. `values` has the same key."""
         self._dictionaries: dict[object, list[dict[Any, object]]] = {}
         """By a path's key, those on that path."""
         self._readers: dict[int, set[_Getter | None]] = {}
         """By a dictionary's id. None stands for any code that fills no cache."""
         self._task, self._module_names, self._get_module = task, module_names, get_module
         self._unresolved_paths: dict[Sequence[Access], None] = {}
-        """Each begins with an attribute whose owner is unknown."""
+        """The access paths that begin with an attribute whose owner is unknown."""
         self._owners: list[object] = []
         self._contents: dict[int, tuple[object, object]] = {}
         self._visited_functions: set[object] = set()

@@ -88,7 +88,10 @@ def read_alias_table(trees: dict[str, Any]) -> Any:
 
 
 def restore_aliases(groups: Iterable[Iterable[Sequence[Any]]], arrays: Arrays) -> None:
-    """No value changes. After a continuation or a code change, a path may have another array or none."""
+    """Make the arrays of each group share memory again, without changing a value.
+
+    After a continuation or a code change, a path may have another array or none.
+    """
     for group in groups:
         members = [(alias, arrays[alias.path]) for alias in map(Alias._make, group) if alias.path in arrays]
         members.sort(key=lambda x: (x[1].namespace is not None, not x[1].is_initial, -x[1].array.nbytes))

@@ -186,7 +186,7 @@ class AttributeStore:
         }
 
     def remove_descriptors(self, tree: dict[str, Any]) -> None:
-        """Before state format 4, `tree` has the file descriptors of another process's constructor."""
+        """Remove from `tree` the file descriptors of another process, which state formats before 4 stored."""
         for key, (values, _, _) in tree.get(self.name, {}).items():
             for name in self._descriptor_names & values.keys():
                 pair = values[name], self._initial_values.get((key, name))

@@ -29,7 +29,10 @@ class Environment(Protocol):
 
     def send_to_consensus(self, message: ApplicationMessage) -> None: ...
     def send_to_trainer(self, request: TrainerRequest) -> None:
-        """Each `Prepare` gets a new process. Of the earlier requests, it answers only `EndTrainingPass`."""
+        """Send `request` to the trainer.
+
+        Each `Prepare` gets a new process. Of the earlier requests, it answers only `EndTrainingPass`.
+        """
 
     def send_to_gateway(self, gateway: int, command: GatewayCommand) -> None: ...
     def free_arena_pages(self, offset: int, byte_count: int) -> None: ...

@@ -20,7 +20,7 @@ from gpsl.storage.blobs import BlobError
 logger = logging.getLogger(__name__)
 
 READ_RETRY_INTERVAL_S = 2.0
-"""After an unreadable blob, the next `RunLeader` starts this much later."""
+"""The delay before the next `RunLeader` starts after an unreadable blob."""
 
 
 class Leadership:

@@ -44,7 +44,8 @@ class Proposer:
         )
 
     def replicate_prefix(self, prefix_id: bytes, content: Content, byte_count: int) -> None:
-        """Behind other entries it gains nothing, and a hung consensus process must not accumulate them."""
+        """Replicate a blob's prefix early, unless other entries are pending: that gains nothing, and a hung
+        consensus process must not accumulate prefixes."""
         if self.is_idle:
             self._environment.send_to_consensus(ReplicatePrefix(self.term, prefix_id, content, byte_count))
 

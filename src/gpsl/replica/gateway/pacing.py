@@ -183,10 +183,10 @@ class Flow:
         self._downloads: deque[tuple[Priority, Iterator[msgspec.Struct]]] = deque()
         self._offers: list[tuple[Priority, wire.UploadOffer]] = []
         self._ping_time: float | None = None
-        """That of a ping without a part. It precedes all parts in transit."""
+        """The send time of a ping without a part. It precedes all parts in transit."""
         self._detects_loss = False
         self._unacknowledged_directions: deque[_DirectionState] = deque()
-        """One for each part in transit, in the order of their pongs."""
+        """The direction of each part in transit, in the order of their pongs."""
         self._round_trip = RecentMinimum(DRAIN_PERIOD_S)
         self._down, self._up = _DirectionState(pacer.downlink), _DirectionState(pacer.uplink)
         self._max_part_count = float(MIN_PARTS_IN_TRANSIT)
@@ -269,7 +269,11 @@ class Flow:
         self._channel.send(wire.UploadGrant(offer.upload_id))
 
     def send_ping(self, now: float, detects_loss: bool = False) -> None:
-        """Only on a connection that has just answered is a late ping more likely lost than stalled."""
+        """Send a ping.
+
+        It `detects_loss` only on a connection that has just answered, where a late ping is more likely lost
+        than stalled.
+        """
         self._ping_time, self._detects_loss = now, detects_loss
         if self.last_round_trip_s:
             self.pacer.budget.add_ping(now, self._round_trip.get_value(0.0))

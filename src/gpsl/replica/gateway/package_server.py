@@ -30,7 +30,7 @@ PARTS_PER_GROUP = 4
 class _Download:
     offset: int
     has_advanced: bool = False
-    """Since the last `measure_progress`."""
+    """Whether the download has advanced since the last `measure_progress`."""
 
 
 class PackageServer:

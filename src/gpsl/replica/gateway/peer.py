@@ -53,20 +53,20 @@ class Peer:
     has_sent_request: bool = False
     is_expiry_reported: bool = False
     reported_revocations: list[SignedRevocations] | None = None
-    """Those of its `Hello`, until they are compared with the roster."""
+    """The revocation lists of its `Hello`, until they are compared with the roster."""
     revocation_list_count: int | None = None
     """How many lists it stores. None if it gets no `RevocationUpdate`."""
     last_revocation: Revocation | None = None
-    """It has the ledger's revocations up to this one."""
+    """The last of the ledger's revocations that the peer has."""
     link_count: int = 0
     proven_versions: tuple[int, ...] = ()
-    """Those of the session's last inclusion proofs, newest first."""
+    """The weight versions of the session's last inclusion proofs, newest first."""
     weights_digest: bytes = b""
-    """That of the last weights that the session was sent."""
+    """The digest of the last weights that the session was sent."""
     window_digests: dict[int, bytes] = dataclasses.field(default_factory=dict)
     """The weights that the session has had for each uncommitted window."""
     neighbor_keys: dict[int, MaskingKey] = dataclasses.field(default_factory=dict)
-    """Those that the session has been sent."""
+    """The masking keys that the session has been sent."""
     outstanding: dict[int, OpenRequest] = dataclasses.field(default_factory=dict)
     max_reply_bytes: int = 0
     silence: SilenceTimer = dataclasses.field(default_factory=SilenceTimer)

@@ -234,7 +234,10 @@ class WindowRelay:
 def _build_forward_messages(
     peer: Peer, outstanding: OpenRequest, request: wire.ForwardRequest
 ) -> Iterator[msgspec.Struct]:
-    """Until they are sent, all requests share one copy of the weights."""
+    """Yield the messages of a forward request.
+
+    Until they are sent, all requests share one copy of the weights.
+    """
     if request.is_paced and peer.outstanding.get(request.spec.window) is not outstanding:
         return
     spec, digests = request.spec, peer.window_digests

@@ -40,7 +40,7 @@ class OpenRequest:
     substitute_count: int = 0
     received_rows: int = 0
     backward_batch: BackwardBatch | None = None
-    """That of this request or of an earlier copy. A weight gradient counts once it is set."""
+    """The backward batch of this request or of an earlier copy. A weight gradient counts once it is set."""
     is_backward_sent: bool = False
     """For this copy of the request."""
     has_finite_gradients: bool = True

@@ -62,7 +62,7 @@ class SetAllocations(Message):
 
 
 class BeginAttempt(SetAllocations):
-    """Also discards all outstanding requests."""
+    """Starts an attempt, and discards all outstanding requests."""
 
 
 class Assignment(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -178,7 +178,7 @@ class Contact(Message):
 
     clients: list[int]
     queued_clients: list[int]
-    """Those that upload a reply or wait for the gateway's budget, which is no lack of progress."""
+    """The clients that upload a reply or wait for the gateway's budget, which is no lack of progress."""
     interval_s: float
 
 

@@ -8,11 +8,11 @@ class ProbeRequest(Message):
 
     clients: list[int]
     reconnecting_clients: list[int]
-    """Those to tell that they should replace their connection to the leader."""
+    """The clients to tell that they should replace their connection to the leader."""
 
 
 class ProbeReport(Message):
-    """From a follower that is ready to lead."""
+    """The answer to a `ProbeRequest`, from a follower that is ready to lead."""
 
     heard_clients: list[int]
     missed_count: int

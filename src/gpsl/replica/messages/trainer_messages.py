@@ -133,7 +133,7 @@ class Prepared(Message):
     run_id: bytes
     fingerprint: bytes
     sizes: TensorSizes
-    """Without the sizes of a sample, which only the clients know."""
+    """The tensor sizes, without those of a sample, which only the clients know."""
     has_validation: bool
     gradient_sizes: tuple[int, ...] = ()
     """The element count of each trainable client-side parameter that is not empty."""
@@ -239,7 +239,7 @@ class TrainerFailed(Message):
     abandons_run: bool = False
     """If True, training diverged under a provisional schedule, so the run's successor may succeed."""
     run_id: bytes | None = None
-    """That of the last `Prepare`."""
+    """The run id of the last `Prepare`."""
 
 
 class EvaluationBegun(Message):

@@ -25,7 +25,7 @@ class WindowShape(msgspec.Struct, frozen=True, array_like=True):
 
     @property
     def region_bytes(self) -> list[int]:
-        """Those of the rows, the labels and the sums, in whole pages."""
+        """The sizes of the rows, the labels and the sums, in whole pages."""
         layout = self.layout
         row_bytes = max(
             layout.activation.row_bytes, layout.activation_gradient.row_bytes * (self.sum_count > 0)
@@ -42,7 +42,8 @@ class WindowSpan(msgspec.Struct, frozen=True, array_like=True):
     offset: int
     shape: WindowShape
     gradient_offset: int | None = None
-    """That of a second span for the activation gradients, with which the window can be trained again."""
+    """The offset of a second span for the activation gradients, with which the window can be trained
+    again."""
 
 
 class WindowBuffer:

@@ -21,7 +21,7 @@ class WindowCosts(NamedTuple):
     window_s: float
     """The main thread's time beside the steps and `snapshot_s`, without what a replica does elsewhere."""
     snapshot_s: float
-    """Its time to copy the server half's state during the backward phase."""
+    """The time to copy the server half's state during the backward phase."""
 
 
 class LocalTrainer:
@@ -43,7 +43,7 @@ class LocalTrainer:
         self._busy_s = self._trained_at = self._idle_at = 0.0
         self.state_prefix_bytes = 0
         self.activation_gradients = b""
-        """Those of the first window."""
+        """The activation gradients of the first window."""
         self._gradient_sum: tuple[memoryview, GradientFormat] | None = None
         self.prepared: messages.Prepared = self._send_request(messages.Prepare(b"", settings))
         self.gradient_format = GradientFormat.from_layout(layout, self.prepared.gradient_sizes)

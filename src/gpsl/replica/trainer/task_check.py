@@ -39,7 +39,7 @@ ROW_COUNT = 4
 """Few rows keep the check short for a large model. A Task that fails on them gets the whole batch."""
 _CLIENT_GRADIENT_SCALE = 0.01
 _LABEL_SUM_TOLERANCE = 0.02
-"""It covers the rounding of bfloat16."""
+"""The tolerance of a label's sum, which covers the rounding of bfloat16."""
 
 _Results = dict[str, torch.Tensor]
 """Each step's loss and the final weights, by a description."""

@@ -25,7 +25,7 @@ from gpsl.settings import PipelineSettings, TrainingSettings
 MIN_ROUNDS_PER_EPOCH = 2
 """The pipeline drains after each epoch, so more staleness would save little time."""
 WIDE_STEP_BYTES = 2**20
-"""From this many bytes of activations in a step, transfers take a relevant part of each round."""
+"""The bytes of activations in a step from which transfers take a relevant part of each round."""
 MIN_STALENESS = 8
 PARAMETERS_PER_STALE_STEP = 5000
 """Below both limits, the staleness saves too little to pay for the integrated update and its state."""

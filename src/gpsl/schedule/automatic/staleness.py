@@ -11,7 +11,7 @@ from gpsl.schedule.memory import TensorSizes
 ROUND_COUNT = 80
 """The staleness of a small client half grows to the run's steps divided by this."""
 RAMP_ROUND_COUNT = 20
-"""Until then, it is the completed steps divided by this, plus the initial staleness."""
+"""Below its maximum, the staleness is the completed steps divided by this, plus the initial staleness."""
 INITIAL_ROUND_COUNT = 2500
 ROUND_FACTOR_PER_SHARE = 56.0
 SMALL_SHARE_ROUND_FACTOR = 3.5

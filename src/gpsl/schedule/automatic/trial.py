@@ -26,7 +26,7 @@ UPDATE_SCALE_PLAN = (
     (0.5, 0.5),
     (CLIENT_TRAINING_FRACTION, 0),
 )
-"""The same for the factor on the client-side update."""
+"""Pairs of the completed steps, as a share of the run, and the factor on the client-side update."""
 SGD_ROUND_FACTOR = 1.5
 LARGE_SAMPLE_COUNT = 32_000_000
 ROUND_FACTOR_PER_DOUBLING = 0.42

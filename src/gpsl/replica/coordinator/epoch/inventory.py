@@ -36,7 +36,8 @@ class InventoryRound:
         self.timed_out_clients: set[int] = set()
         """Departed clients that are no longer awaited. An answer still counts."""
         self._rejoined_clients: set[int] = set()
-        """They are awaited again after a timeout, but once, since a defective one reconnects for ever."""
+        """The clients that are awaited again after a timeout. That happens once, since a defective client
+        reconnects for ever."""
         self._offline_clients = offline_clients
         self._candidates: set[int] = set()
         self.request_id = request_id
@@ -168,7 +169,10 @@ class InventoryRound:
         self._sessions.send_request(client, request, _ENCODED_INDEX_BYTES * len(positions))
 
     def _compute_limit(self, client_magnitudes: Iterable[float]) -> float | None:
-        """Each client counts once, so that even the largest one cannot raise the limit."""
+        """Return the limit on a magnitude.
+
+        Each client counts once, so that even the largest one cannot raise the limit.
+        """
         magnitudes = list(filter(None, client_magnitudes))
         ratio = self._run.settings.cluster.max_input_ratio
         return ratio * statistics.median_low(magnitudes) if magnitudes else None

@@ -15,7 +15,7 @@ from gpsl.settings import PipelineSettings
 
 PROVISIONAL_TOTAL_STEPS = 100_000
 PUBLICATION_DELAY_S = 1.0
-"""From the first report on. A round that completes meanwhile needs no provisional state."""
+"""The delay after the first report. A round that completes meanwhile needs no provisional state."""
 
 
 class WeightsPublisher:

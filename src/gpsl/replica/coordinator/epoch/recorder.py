@@ -14,7 +14,8 @@ from gpsl.replica.coordinator.proposer import Proposer
 from gpsl.sampling.boundary import count_boundary_candidates
 
 MAX_EPOCHS_AHEAD = 4
-"""With `max_prefetch_bytes`, and otherwise 1. A sample that a client adds misses at most this many epochs."""
+"""The epochs that may be inventoried ahead with `max_prefetch_bytes`; otherwise it is 1. A sample that a
+client adds misses at most this many epochs."""
 _ENCODED_CANDIDATE_BYTES = 16
 _POOL_MARGIN = 2
 """Before all clients have reported, the candidates suffice for a pool this much smaller than its estimate."""

@@ -18,7 +18,7 @@ FIRST_OPERATION_DEADLINE_S = 600.0
 OPERATION_DEADLINE_FACTOR = 10
 """Times the longest earlier operation of the same name."""
 RESTART_DELAY_S = 5.0
-"""After a missed deadline or a device error, the leadership moves first."""
+"""The delay before a restart after a missed deadline or a device error, in which the leadership moves."""
 
 
 class HealthMonitor:
@@ -69,7 +69,7 @@ class HealthMonitor:
         self._heartbeat = reply if isinstance(reply, TrainerHeartbeat) and reply.operation else None
 
     def handle_device_error(self, detail: str) -> None:
-        """Only a new process gets a new CUDA context."""
+        """Record that the trainer's device has failed. Only a new process gets a new CUDA context."""
         if not self._device_problem:
             self._device_problem = f"the trainer's device failed: {detail}"
             self._device_failed_at = self._environment.get_time()

@@ -29,7 +29,7 @@ from gpsl.replica.coordinator.step.row_changes import RowChanges
 from gpsl.sampling.draws import MAX_POOL_SAMPLES
 
 MAX_ADMITTED_SAMPLES = MAX_PAYLOAD_BYTES // 5
-"""One entry holds 4 bytes for each later slot."""
+"""The most samples that one admission can add, since its entry holds 4 bytes for each later slot."""
 
 
 class Admissions:
@@ -93,7 +93,10 @@ class Admissions:
         self._changes.submit_change(admit_client)
 
     def _admit_client(self, client: int, on_committed: Callable[[], None], may_change_horizon: bool) -> None:
-        """Only a `RowChanges` action `may_change_horizon`: other rates would change a sealed window's sum."""
+        """Propose the admission of `client`.
+
+        Only a `RowChanges` action `may_change_horizon`: other rates would change a sealed window's sum.
+        """
         if client in self._arbiter.get_conflicting_clients():
             return
         run, inventory = self._run, self._inventories[client]

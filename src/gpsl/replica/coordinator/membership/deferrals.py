@@ -14,7 +14,8 @@ from gpsl.replica.coordinator.step.row_changes import RowChanges
 from gpsl.sampling.deferral import may_defer_client
 
 SUSPECT_HEARTBEATS = 1.5
-"""After this much silence, large windows stop training, and the drop guard counts the client."""
+"""The heartbeat intervals of silence after which large windows stop training, and the drop guard counts the
+client."""
 MIN_TIMEOUT_HEARTBEATS = 2.5
 """Contact is known only to a heartbeat interval at each end of an outage."""
 FIRST_SESSION_HEARTBEATS = SILENT_HEARTBEAT_LIMIT + 3
@@ -31,7 +32,8 @@ class Deferrals:
         self._sessions = sessions
         self._arbiter = arbiter
         self._last_deferrals: dict[int, tuple[int, int]] = {}
-        """Each client's progress then. Without more it times out, and does not leave and return for ever."""
+        """Each client's progress at its last deferral. Without more it times out, and does not leave and
+        return for ever."""
 
     def defer_silent_clients(self, pipeline: Pipeline, timers: ClientTimers) -> None:
         cluster = self._run.settings.cluster

@@ -242,7 +242,10 @@ class Membership:
             self.depart_clients({client: timeout.reason for client, timeout in timeouts.items()})
 
     def _readmit_client(self, client: int, on_return: Callable[[int], None], may_reselect: bool) -> None:
-        """Only a `RowChanges` action `may_reselect` the planned windows, or change the horizon."""
+        """Propose the return of `client`.
+
+        Only a `RowChanges` action `may_reselect` the planned windows, or change the horizon.
+        """
         if self._get_returnable_allocation(client) is None:
             return
         if drop := plan_missed_drop(self._run, client):

@@ -25,7 +25,8 @@ class SessionArbiter:
         self._exclusion_ends: dict[tuple[int, int], float] = {}
         """By client and process."""
         self._takeover_ends: dict[int, float] = {}
-        """Until then, the process that a refused one has replaced may only be disconnected."""
+        """By client, the time until which the process that a refused one has replaced may only be
+        disconnected."""
         self._unreadable_reports: dict[tuple[int, object], set[int]] = {}
         """The processes that have failed to read it, by client and sample."""
 

@@ -15,7 +15,7 @@ class Sessions:
 
     def __init__(self, environment: Environment, spans: Spans) -> None:
         self.moving_clients: Counter[int] = Counter()
-        """Their previous gateway may still write their rows, or report a reply."""
+        """The clients whose previous gateway may still write their rows, or report a reply."""
         self.aborted_clients: set[int] = set()
         """The leader has closed their last session."""
         self._spans = spans

@@ -87,7 +87,7 @@ class _TimerSet:
 class ClientTimers:
     def __init__(self, now: float, inherited: RecordTimers | None = None) -> None:
         self.time_since_pause_s = math.inf
-        """Since the last pause of the leader in which clients may have given up their connections."""
+        """The time since the last pause of the leader in which clients may have closed their connections."""
         self.suspended_clients: Iterable[int] = ()
         self._last_tick = now
         self._excluded_load_s = dict(inherited.excluded_load_s) if inherited else {}

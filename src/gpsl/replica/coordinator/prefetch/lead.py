@@ -80,7 +80,10 @@ def _estimate_counts(
 def _plan_later_epochs(
     run: RunState, client: int, lead_rows: int, row_count: int, pool_size: int, deviations: float
 ) -> list[Target]:
-    """Each epoch begins with the candidates for its head. The one after the run's last has only those."""
+    """Return the upload targets of the later epochs.
+
+    Each epoch begins with the candidates for its head. The one after the run's last has only those.
+    """
     targets = []
     for allocation in run.list_future_allocations(client):
         if lead_rows >= row_count:

@@ -41,7 +41,10 @@ class Stream:
 
 
 def get_list_id(allocation: Allocation) -> bytes:
-    """Without sample ids, the digest of a sample list shows only its length."""
+    """Return the id of the allocation's sample list.
+
+    Without sample ids, the digest of a sample list shows only its length.
+    """
     return allocation.digest + allocation.content_probes
 
 

@@ -40,7 +40,7 @@ class _OpenUpload:
     next_row: int = 0
     entry: ValidationUpload | None = None
     reply: ValidationReply | None = None
-    """It waits for the commit of `entry`, or for room in the store."""
+    """The received reply, while it waits for the commit of `entry` or for room in the store."""
     transfer: Transfer | None = None
 
 

@@ -44,7 +44,8 @@ from gpsl.schedule.windows import PlannedWindow
 MAX_OPENING_S = 0.5
 """Further windows open in the next call. Hundreds with substitutes would look like a hung leader."""
 MAX_REVISION_S = 2.0
-"""After this long, a change of rows closes the remaining untrained windows. The next attempt opens them."""
+"""The time after which a change of rows closes the remaining untrained windows. The next attempt opens
+them."""
 MAX_UNANSWERED_WEIGHTS_BYTES = 16 * 2**20
 MIN_REQUEST_BYTES = 2**12
 """What a request without weights counts for: the gateways' and the clients' work on it."""
@@ -423,7 +424,7 @@ class Pipeline:
         )
 
     def _close_window(self, window: Window) -> None:
-        """Its spans are released with the attempt."""
+        """Remove `window` from the pipeline. Its spans are released with the attempt."""
         del self.windows[window.spec.window]
         window.rows.assignments.clear()
         window.stored_rows.discard_plan()

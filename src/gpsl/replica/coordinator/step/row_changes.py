@@ -134,7 +134,10 @@ class RowChanges:
     def propose_return(
         self, command: commands.ReadmitClient | commands.AdmitClient, keeps_planned_windows: bool
     ) -> None:
-        """Only a return that `keeps_planned_windows` may be proposed outside an action."""
+        """Propose the return of a client.
+
+        Only a return that `keeps_planned_windows` may be proposed outside an action.
+        """
         if keeps_planned_windows:
             self._propose_entry(command, "", sys.maxsize)
         else:

@@ -30,7 +30,7 @@ class _PendingBarrier:
 class Spans:
     def __init__(self, environment: Environment) -> None:
         self.touched_bytes = 0
-        """No page of the arena beyond this offset is allocated."""
+        """The offset beyond which no page of the arena is allocated."""
         self._environment = environment
         self._is_idle = True
         self._byte_counts: dict[int, int] = {}

@@ -41,13 +41,13 @@ _PURE_CALLABLES = (
 )
 _OPERATOR_MODULES = (math.__name__, "torch", "torch._C._nn", "torch._C._linalg", "torch._C._special")
 _TRUSTED_MODULES = ("torch.nn.modules.", "torch.nn.functional", "torch.functional", "torch._jit_internal")
-"""Their functions depend only on their arguments and on the global module hooks."""
+"""The modules whose functions depend only on their arguments and on the global module hooks."""
 _SIDE_EFFECT_INSTRUCTIONS = ("STORE_ATTR", "STORE_GLOBAL", "DELETE_ATTR", "DELETE_GLOBAL", "IMPORT_NAME")
 _UNRECORDED_TENSOR_NAMES = frozenset(
     {"tolist", "numpy", "data_ptr", "storage", "untyped_storage", "apply_", "map_", "_version"}
     | {"grad", "grad_fn", "retain_grad", "zero_grad", "backward", "tensor_split"}
 )
-"""These access a tensor's values or gradient without an operator that a tape could record."""
+"""The methods that access a tensor's values or gradient without an operator that a tape could record."""
 _CONSTRUCTION_NAMES = frozenset(
     {"__init__", "__new__", "__init_subclass__", "__class_getitem__", "__setstate__", "__getnewargs__"}
     | {"__repr__", "__setattr__", "__delattr__", "__eq__", "__hash__", "__post_init__", "__replace__"}

@@ -50,7 +50,7 @@ class WaitPolicy:
 
 
 class _GnuOpenMp:
-    """It has no call that stops the spinning, but stops while it manages more threads than cores."""
+    """GNU OpenMP has no call that stops the spinning, but stops while it manages more threads than cores."""
 
     def __init__(self, library: ctypes.CDLL) -> None:
         self._library = library

@@ -41,7 +41,10 @@ from gpsl.settings import RunSettings
 
 
 class EvaluationModel:
-    """After `load_state`, call the other methods within `isolate_from_training`."""
+    """The model that validates a checkpoint.
+
+    After `load_state`, call the other methods within `isolate_from_training`.
+    """
 
     def __init__(self, settings: RunSettings, trained: SplitModel, device: torch.device) -> None:
         self._settings, self._training = settings, settings.training
@@ -50,7 +53,7 @@ class EvaluationModel:
         self._parameter_groups: list[dict[str, Any]] = []
         self._variables_tree: dict[str, Any] = {}
         self._shared_namespaces: Namespaces = {}
-        """Those that may hold an object of the trained Task."""
+        """The namespaces that may hold an object of the trained Task."""
         self._constants: dict[AttributePath, tuple[object, int]] = {}
         """The large values that training does not copy either, with their checksums."""
         self._generators = PrivateGenerators(())
@@ -119,7 +122,10 @@ class EvaluationModel:
         return float(self.task.compute_loss(outputs.copy_tree(), labels.clone()))
 
     def seed_generators(self, *keys: int | str) -> None:
-        """Their states would depend on how far training has run, and on the order of the clients' replies."""
+        """Seed the random generators for validation.
+
+        Their states would depend on how far training has run, and on the order of the clients' replies.
+        """
         seed_generators(self._device, self._training.seed, "validation", *keys)
         self._generators.seed_all(self._training.seed, "validation", *keys)
 

@@ -111,7 +111,10 @@ class OutputCheck:
 
     @property
     def has_combinable_shapes(self) -> bool:
-        """Once this is false, no further pass can change it."""
+        """Return whether the outputs' shapes can be combined.
+
+        Once this is false, no further pass can change it.
+        """
         has_one_structure = len(self._structures) < 2 and not self.has_failed_pass
         return has_one_structure and all(x.classify_shape() for x in self._evidence.values())
 

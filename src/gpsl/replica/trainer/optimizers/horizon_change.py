@@ -25,9 +25,10 @@ from gpsl.replica.trainer.state.halves import SplitModel
 from gpsl.settings import RateChange, RunSettings
 
 RATE_TOLERANCE = 1e-10
-"""It is relative. Near the end of a cosine schedule, a change hardly moves the rate away from `eta_min`."""
+"""The relative tolerance of a rate. Near the end of a cosine schedule, a change hardly moves the rate away
+from `eta_min`."""
 TENSOR_RATE_TOLERANCE = 1e-4
-"""It covers the rounding of a float32 rate that each step derives from the previous one."""
+"""This tolerance covers the rounding of a float32 rate that each step derives from the previous one."""
 
 _Trees = dict[str, Any]
 _HalfChanges = dict[str, Changes]

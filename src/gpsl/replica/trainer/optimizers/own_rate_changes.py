@@ -26,7 +26,7 @@ class Change(NamedTuple):
     first_step: int
     factor: float
     offset: float = 0.0
-    """It excludes `--lr-factor`."""
+    """The value that the change adds to the rate, without `--lr-factor`."""
     is_assigned: bool = True
     """False for a reduction by `ReduceLROnPlateau`, which follows from the loss and not from the horizon."""
     repetition_count: int = 1

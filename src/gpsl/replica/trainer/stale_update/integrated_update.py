@@ -55,11 +55,14 @@ class UpdateSettings(NamedTuple):
 
 DEFAULT_SETTINGS = UpdateSettings()
 TRIAL_SETTINGS = UpdateSettings(0.25, 0.25, 0.25, max_movement=1.0, inertia=0.0, rate_gain=8.0)
-"""These converge in few rounds where they are stable, which only the trial's verdict shows."""
+"""These settings converge in few rounds where they are stable, which only the trial's verdict shows."""
 
 
 def choose_update_settings(round_factor: float) -> UpdateSettings:
-    """With many rounds, less damping is stable, and its fluctuations help to find rare features."""
+    """Return the settings for a schedule's `round_factor`.
+
+    With many rounds, less damping is stable, and its fluctuations help to find rare features.
+    """
     return DEFAULT_SETTINGS._replace(min_damping=min(1.0, max(0.5, 4 / round_factor)))
 
 
@@ -118,7 +121,7 @@ class _BlockState:
     previous_step_count: int = 0
     windows_since_adaptation: int = 0
     max_square_mean: torch.Tensor | None = None
-    """Only for AMSGrad."""
+    """The running maximum of the mean square. Only AMSGrad has it."""
 
     def sample_noise(self, gradient: torch.Tensor, step_count: int) -> torch.Tensor:
         """Return the difference from the previous window's gradient, scaled to the noise of one step."""

@@ -32,16 +32,20 @@ _Values = dict[_Key, bytes]
 class BuiltValues(NamedTuple):
     code_digest: str
     hashes: bytes
-    """They omit the `state_dict`s, which outlast a code change as in a PyTorch checkpoint."""
+    """The values' hashes. They omit the `state_dict`s, which outlast a code change as in a PyTorch
+    checkpoint."""
 
 
 def read_built_values(trees: dict[str, Any]) -> BuiltValues:
-    """They are empty in a state from before release 0.4.0."""
+    """Return the built values of a saved state. They are empty in a state from before release 0.4.0."""
     return BuiltValues(*trees.get("built_values", ("", b"")))
 
 
 def hash_built_values(model: SplitModel, values: _Values | None = None) -> BuiltValues:
-    """Without `values`, `model` must be as its builders have left it."""
+    """Hash the values that the builders have set.
+
+    Without `values`, `model` must be as its builders have left it.
+    """
     items = (_list_values(model) if values is None else values).items()
     hashes = {_hash_value(key, content) for key, content in items if key[0] in ("attribute", "buffers")}
     return BuiltValues(_get_code(model).digest, b"".join(sorted(hashes)))

@@ -228,8 +228,9 @@ class SplitModel:
         replanned_steps: int | None = None,
         previous_factor: float | None = None,
     ) -> None:
-        """With `replanned_steps`, new schedulers advance that far instead of loading the saved ones.
+        """Load both halves from `trees`.
 
+        With `replanned_steps`, new schedulers advance that far instead of loading the saved ones.
         `previous_factor` is the `--lr-factor` of the saved rates, if it is not `rate_factor`.
         """
         previous_factor = previous_factor or rate_factor

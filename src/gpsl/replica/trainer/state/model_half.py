@@ -86,7 +86,7 @@ class ModelHalf:
         self.name = name
         self.model = model
         self.parameters = get_trainable_parameters(model)
-        """Those that were trainable at construction."""
+        """The parameters that were trainable at construction."""
         self._all_parameters = list(model.parameters())
         self._initially_frozen = {name: p for name, p in model.named_parameters() if not p.requires_grad}
         self._bounded_buffer_names = {
@@ -100,7 +100,8 @@ class ModelHalf:
         self._parameter_hooks = ParameterHooks(model)
         self._group_indices: GroupIndices = {}
         self._base_rates: list[float] = []
-        """Those of the saved scheduler, which the Task may have extended to added parameter groups."""
+        """The base rates of the saved scheduler, which the Task may have extended to added parameter
+        groups."""
         self._stored_keys: list[str] = []
         """The `state_dict` keys of a state that identifies the optimizer's parameters only by index."""
         self.optimizer: torch.optim.Optimizer | None = None

@@ -25,7 +25,10 @@ class ClientParameterError(TaskError):
 
 
 class ClientGradientGuard:
-    """After `split_model`, each half may have an unsplit model of its own, whose other layers never train."""
+    """Detects a gradient that the server-side step gives to the client half.
+
+    After `split_model`, each half may have an unsplit model of its own, whose other layers never train.
+    """
 
     def __init__(self, client: torch.nn.Module, server: torch.nn.Module) -> None:
         unsplit_models = (
@@ -71,7 +74,7 @@ class ClientHalfGuard:
         self._tensors = self._list_tensors()
         self._optimized_ids = list(map(id, list_optimized_tensors(optimizer)))
         self._window_weights: memoryview | None = None
-        """Those that the model has in place of the latest update's."""
+        """The weights that the model has in place of the latest update's."""
         self.record_update()
 
     def isolate_steps(

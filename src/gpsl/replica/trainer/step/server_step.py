@@ -98,7 +98,10 @@ class ServerTrainer:
         send_gradients: Callable[[memoryview], None] | None,
         gradients: memoryview | None = None,
     ) -> WindowBatches:
-        """Each step's gradients are written into `gradients` after its activations have been read."""
+        """Decode a window's batches.
+
+        Each step's gradients are written into `gradients` after its activations have been read.
+        """
         layout, batch_size = self._layout, self._training.batch_size
         label_rows = decode_rows(labels, layout.label).to(self._device)
         assert len(label_rows) % batch_size == 0, "every step has exactly B samples"

@@ -130,6 +130,6 @@ def _finish_copies(copies: list[Future[None]]) -> None:
 
 @functools.cache
 def _get_thread_pool() -> ThreadPoolExecutor:
-    """Its threads inherit the first caller's floating-point mode."""
+    """Return the shared thread pool. Its threads inherit the first caller's floating-point mode."""
     thread_count = min(MAX_THREADS, max(1, count_usable_cores() // CORES_PER_THREAD))
     return ThreadPoolExecutor(thread_count, initializer=serialize_kernels)
