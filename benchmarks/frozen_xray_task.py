@@ -1,4 +1,9 @@
-"""`XraySizeTask` with a frozen client half, and the state of 25 million parameters under Adam: 300 MB."""
+"""`XraySizeTask` with a frozen client half, and the state of 25 million parameters under Adam: 300 MB.
+
+`[task]` also takes `step_ms`, for which each server-side step waits, as it would for a GPU.
+"""
+
+import time
 
 import torch
 
@@ -16,3 +21,7 @@ class FrozenXraySizeTask(XraySizeTask):
         model.unused_weight = torch.nn.Parameter(torch.randn(PARAMETER_COUNT))
         model.moments = torch.randn(2 * PARAMETER_COUNT)
         return model
+
+    def compute_loss(self, outputs, labels):
+        time.sleep(self.config.get("step_ms", 0) / 1000)
+        return super().compute_loss(outputs, labels)

@@ -209,6 +209,10 @@ def _format_prefetch(leader: "LeaderStatus") -> Iterator[str]:
         f"Prefetch: a lead of about {prefetch.lead_steps:,} steps; "
         f"{prefetch.disk_bytes / 1e6:,.1f} MB on disk, {prefetch.memory_bytes / 1e6:,.1f} MB in memory"
     )
+    if prefetch.backup_id is not None:
+        yield f"The copy on replica {prefetch.backup_id} lacks {prefetch.uncopied_bytes / 1e6:,.1f} MB"
+    elif prefetch.uncopied_bytes:
+        yield "No follower has a copy of these rows"
     if prefetch.disk_problem:
         yield f"The disk of --prefetch-dir takes no rows for now: {prefetch.disk_problem}"
     if prefetch.limiting_clients:

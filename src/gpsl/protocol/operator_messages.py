@@ -125,6 +125,11 @@ class PrefetchStatus(msgspec.Struct):
     memory_bytes: int
     disk_problem: str
     """Why the store's disk takes no rows for now; empty if it does."""
+    backup_id: int | None = None
+    """The follower that keeps a copy of a disk store."""
+    copied_bytes: int = 0
+    uncopied_bytes: int = 0
+    """Of the stored rows that the backup lacks. Both sizes are up to 2 s old."""
 
 
 class LeaderStatus(msgspec.Struct):

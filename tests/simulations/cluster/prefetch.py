@@ -7,7 +7,7 @@ from unittest.mock import patch
 
 import msgspec
 
-from gpsl.replica.coordinator.prefetch import store
+from gpsl.replica.coordinator.prefetch import disk_monitor
 from gpsl.replica.messages import row_blocks
 from gpsl.settings import ClusterSettings, RunSettings, WindowSchedule
 from tests.simulations.cluster import model
@@ -33,7 +33,7 @@ def finish_client_layers(block_rows, is_frozen=True):
     with (
         patch.object(model, "choose_schedule", choose_schedule),
         patch.object(row_blocks, "MAX_BLOCK_ROWS", block_rows),
-        patch.object(store, "DISK_RETRY_INTERVAL_S", 2.0),
+        patch.object(disk_monitor, "RETRY_INTERVAL_S", 2.0),
     ):
         row_blocks.get_block_format.cache_clear()
         try:

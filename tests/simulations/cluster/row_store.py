@@ -5,7 +5,7 @@ from dataclasses import replace
 from random import Random
 from unittest.mock import patch
 
-from gpsl.replica.coordinator.prefetch import copier, store
+from gpsl.replica.coordinator.prefetch import copier, disk_monitor, store
 from gpsl.replica.messages import row_blocks
 from gpsl.settings import ClusterSettings, RunSettings, TrainingSettings, WindowSchedule
 from tests.simulations.cluster import model
@@ -62,7 +62,7 @@ class StoreFaultInjector(ClusterFaultInjector):
         replica.row_disk.files.clear()
 
     def _fill_store(self, replica):
-        replica.row_disk.free_bytes = store.RESERVED_DISK_BYTES
+        replica.row_disk.free_bytes = disk_monitor.RESERVED_BYTES // 2
         self._scheduler.schedule(self._draw_duration(), setattr, replica.row_disk, "free_bytes", 2**50)
 
     def _fail_store(self, replica):
@@ -81,7 +81,7 @@ def use_small_frozen_store(memory_bytes):
             patch.object(model, "choose_schedule", lambda *_: WindowSchedule(2, 4, trains_client=False)),
             patch.object(row_blocks, "MAX_BLOCK_ROWS", BLOCK_ROWS),
             patch.object(store.RowStore, "count_max_memory_bytes", lambda _: memory_bytes),
-            patch.object(store, "DISK_RETRY_INTERVAL_S", 1.0),
+            patch.multiple(disk_monitor, RETRY_INTERVAL_S=1.0, MEASUREMENT_INTERVAL_S=0.5),
             patch.multiple(copier, INVENTORY_INTERVAL_S=0.3, MAX_FETCH_BYTES=500),
         ):
             yield

@@ -273,6 +273,8 @@ class Coordinator:
     def _handle_store_event(self, event: store_messages.StoreEvent) -> None:
         if isinstance(event, store_messages.InventoryReceived):
             self.copier.handle_inventory(event)
+        elif isinstance(event, store_messages.DiskMeasured):
+            self.store.handle_disk_measurement(event)
         elif isinstance(event, store_messages.RowsFilled):
             self.leadership.call_run_leader(lambda leader: leader.prefetcher.handle_rows_filled(event))
         elif isinstance(event, store_messages.PlaintextRead):

@@ -143,6 +143,8 @@ class Gateway:
                     )
             elif peer.identity.role == "operator" and not (peer.has_sent_request or silent_intervals):
                 peer.channel.send(wire.Heartbeat())  # Buffers on the way hide an upload's progress from it.
+        if self._store and self._store.check_backlog():
+            queued_clients = contacts  # Their rows may have arrived, and wait for this replica's disk.
         if contacts:
             self._emit(local.Contact(contacts, queued_clients, self.heartbeat_interval_s))
 

@@ -28,6 +28,16 @@ class ReserveDiskSpace(Message):
     """Blocks that would leave less free space go to memory."""
 
 
+class MeasureDisk(Message):
+    tests_write: bool
+
+
+class DiskMeasured(Message):
+    free_bytes: int = 0
+    has_written: bool = False
+    error: str = ""
+
+
 class FillRows(Message):
     """Copies stored rows into a window's span. Answered with `RowsFilled`, unless the span is released."""
 
@@ -120,6 +130,7 @@ class RowsFilled(Message):
 StoreCommand = (
     RequestUploads
     | ReserveDiskSpace
+    | MeasureDisk
     | WritePlaintext
     | ReadPlaintext
     | FillRows
@@ -128,4 +139,4 @@ StoreCommand = (
     | SendInventory
     | CloseLink
 )
-StoreEvent = InventoryReceived | BlocksStored | TransferAborted | PlaintextRead | RowsFilled
+StoreEvent = InventoryReceived | BlocksStored | TransferAborted | PlaintextRead | RowsFilled | DiskMeasured

@@ -116,14 +116,21 @@ def build_leader_status(state: ClusterState, leader: RunLeader, has_validation: 
 
 
 def _build_prefetch_status(leader: RunLeader, names: list[str]) -> api.PrefetchStatus | None:
-    meter, store = leader.lead_meter, leader.prefetcher.store
+    meter, store, copier = leader.lead_meter, leader.prefetcher.store, leader.prefetcher.copier
     if meter.lead_steps is None:
         return None
     clients = [
         api.LimitingClient(names[c], steps, c in leader.sessions) for steps, c in meter.limiting_clients
     ]
     return api.PrefetchStatus(
-        meter.lead_steps, clients, store.disk_bytes, store.memory_bytes, store.disk_problem
+        meter.lead_steps,
+        clients,
+        store.disk_bytes,
+        store.memory_bytes,
+        store.disk.problem,
+        copier.backup_id,
+        copier.copied_bytes,
+        copier.uncopied_bytes,
     )
 
 

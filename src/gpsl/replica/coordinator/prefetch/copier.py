@@ -20,6 +20,7 @@ from gpsl.replica.coordinator.environment import Environment, broadcast_command
 from gpsl.replica.coordinator.prefetch.intervals import IntervalSet
 from gpsl.replica.coordinator.prefetch.store import RowStore, Transfer, TransferEvent
 from gpsl.replica.coordinator.prefetch.streams import Stream, StreamKey, find_allocation
+from gpsl.replica.coordinator.prefetch.transit_limit import TransitLimit
 from gpsl.replica.coordinator.prefetch.weights import has_final_weights
 from gpsl.replica.messages import store_messages as local
 from gpsl.replica.messages.row_blocks import BlockRange, StreamFile
@@ -30,8 +31,6 @@ PEER_TIMEOUT_S = 5.0
 FETCH_TIMEOUT_S = 60.0
 MIN_RETRY_DELAY_S, MAX_RETRY_DELAY_S = 0.5, 60.0
 MAX_FETCH_BYTES = 2**21
-MAX_TRANSIT_BYTES = 2**25
-"""Of the background copy. It bounds the queue that heartbeats and model states share with it."""
 
 
 class StreamCopy(msgspec.Struct, array_like=True, gc=False):
@@ -77,6 +76,8 @@ class RowCopier:
         self, replica_id: int, state: ClusterState, store: RowStore, environment: Environment
     ) -> None:
         self.backup_id: int | None = None
+        self.copied_bytes = self.uncopied_bytes = 0
+        """On the leader, its uncommitted blocks that the backup's last inventory has, and lacks."""
         self._replica_id = replica_id
         self._leader_id: int | None = None
         self._state = state
@@ -85,15 +86,10 @@ class RowCopier:
         self._peers: dict[int, _Peer] = {}
         self._fetches: dict[int, _Fetch] = {}
         self._transit_bytes = 0
+        self._limit = TransitLimit()
         self._queue: dict[StreamKey, None] = {}
         """The streams of which a peer may have more, in the order of their turns."""
         self._inventory_time = 0.0
-
-    @property
-    def backup_bytes(self) -> int:
-        """On the leader, the size of the backup's store."""
-        peer = None if self.backup_id is None else self._peers.get(self.backup_id)
-        return peer.inventory.byte_count if peer else 0
 
     def handle_tick(self, leader_id: int | None, voter_ids: Sequence[int]) -> None:
         run, now = self._state.run, self._environment.get_time()
@@ -116,6 +112,7 @@ class RowCopier:
             self._inventory_time = now + INVENTORY_INTERVAL_S
             if leader_id == self._replica_id:
                 self._choose_backup(voter_ids)
+                self._measure_copy()
             for replica_id in voter_ids if leader_id == self._replica_id else [leader_id]:
                 if replica_id != self._replica_id:
                     self._send_inventory(run.run_id, replica_id)
@@ -137,8 +134,11 @@ class RowCopier:
         """Call this after the store has handled `event`."""
         if (fetch := self._fetches.get(event.transfer_id)) is None or not fetch.transfer.has_ended:
             return
-        self._transit_bytes -= self._fetches.pop(event.transfer_id).byte_count
         peer, now = self._peers.get(fetch.replica_id), self._environment.get_time()
+        if isinstance(event, local.BlocksStored):
+            latency_s = now - fetch.started_at
+            self._limit.record_fetch(fetch.replica_id, fetch.byte_count, latency_s, self._transit_bytes)
+        self._transit_bytes -= self._fetches.pop(event.transfer_id).byte_count
         if isinstance(event, local.TransferAborted) and event.failure:
             stream, blocks = fetch.transfer.stream, fetch.transfer.destination
             # The first blocks may only have committed since the inventory, so later ones get another try.
@@ -175,12 +175,13 @@ class RowCopier:
         run, store = self._state.run, self._store
         if run is None or not _needs_copy(run) or self._replica_id not in (self._leader_id, self.backup_id):
             return
-        while self._queue and store.weights_id and self._transit_bytes < MAX_TRANSIT_BYTES:
+        while self._queue and store.weights_id and self._transit_bytes < self._limit.limit_bytes:
             if (free_bytes := store.count_free_bytes()) < store.block_format.stored_bytes:
                 return
             del self._queue[key := next(iter(self._queue))]
             if key.weights_id == store.weights_id and (allocation := find_allocation(run, key)):
-                stream, max_bytes = store.open_stream(key, allocation), min(free_bytes, MAX_FETCH_BYTES)
+                stream = store.open_stream(key, allocation)
+                max_bytes = min(free_bytes, self._limit.max_fetch_bytes, MAX_FETCH_BYTES)
                 if self._fetch_first_blocks(stream, stream.first_block, stream.block_count, max_bytes):
                     self._queue[key] = None
 
@@ -190,6 +191,16 @@ class RowCopier:
             return not inventory.has_disk_problem, inventory.byte_count, replica_id == self.backup_id
 
         self.backup_id = max(sorted(self._peers.keys() & voter_ids), key=rank_peer, default=None)
+
+    def _measure_copy(self) -> None:
+        copies = {} if self.backup_id is None else self._peers[self.backup_id].streams
+        self.copied_bytes = self.uncopied_bytes = 0
+        for key, stream in self._store.streams.items():
+            copy = IntervalSet(copies[key].bounds if key in copies else ())
+            for start, stop in stream.stored.list_intervals(stream.first_block, stream.block_count):
+                missing_count = sum(high - low for low, high in copy.list_gaps(start, stop))
+                self.copied_bytes += (stop - start - missing_count) * stream.file.block_bytes
+                self.uncopied_bytes += missing_count * stream.file.block_bytes
 
     def _send_inventory(self, run_id: bytes, replica_id: int) -> None:
         store = self._store
@@ -203,7 +214,7 @@ class RowCopier:
             run_id,
             self._state.applied_index,
             store.disk_bytes + store.memory_bytes - self._transit_bytes,
-            bool(store.disk_problem),
+            bool(store.disk.problem),
             copies,
             self.backup_id,
             store.weights_id,

@@ -58,6 +58,7 @@ class Prefetcher:
         self._targets: dict[int, list[Target]] = {}
         self._planned_state: object = None
         self._loss_count = store.loss_count
+        self._tick_time = leader.environment.get_time()
         self._due_clients: set[int] = set()
         """The clients that may need a further request."""
         self._unreadable_details: dict[int, str] = {}
@@ -106,8 +107,16 @@ class Prefetcher:
 
     def handle_tick(self) -> None:
         self._due_clients |= self._uploads.take_retrying_clients()
-        for window in self._list_unfilled_windows():  # A peer may have become a source, or ceased to be one.
+        windows, now = self._list_unfilled_windows(), self._leader.environment.get_time()
+        for window in windows:  # A peer may have become a source, or ceased to be one.
             self._due_clients |= window.missing_clients
+        for client in windows[0].missing_clients if windows else ():
+            if windows[0].stored_rows.has_rows_in_transit(client) and not self._uploads.has_open_requests(
+                client
+            ):
+                # The window waits for a peer or for a deletion, and not for the client.
+                self._leader.membership.timers.exclude_wait(client, now - self._tick_time)
+        self._tick_time = now
 
     def handle_transfer_event(self, client: int, event: TransferEvent) -> None:
         """Call this after the store has handled `event`."""
@@ -158,8 +167,9 @@ class Prefetcher:
                 self._due_clients |= window.missing_clients
             if window.stored_rows.is_ready_to_fill:
                 self._feeder.fill_window(window)
-        if may_request_rows:
+        if not self._run.is_finished:  # The rechecks need `final_weights` during a pause too.
             self._update_targets()
+        if may_request_rows:
             self._request_rows(windows)
         if pipeline:
             pipeline.store_bytes = self.store.memory_bytes and min(

@@ -4,12 +4,13 @@ Rules:
 - A block is reserved from its request until its deletion, and is not requested again before its transfer has
   ended. So a late write never replaces a newer one.
 - The committed state alone decides what is deleted, so every replica deletes without a command.
-- Blocks go to the disk while `max_prefetch_bytes` has room and the disk works, and otherwise to memory.
+- Blocks go to the disk while `max_prefetch_bytes` and the `DiskMonitor` allow, and otherwise to memory.
 """
 
 import dataclasses
 import itertools
 import logging
+import math
 import mmap
 import os
 from collections import defaultdict
@@ -19,7 +20,8 @@ from gpsl.ledger import commands
 from gpsl.ledger.commands import Allocation
 from gpsl.ledger.layout import Layout
 from gpsl.ledger.state import ClusterState
-from gpsl.replica.coordinator.environment import Environment, broadcast_command
+from gpsl.replica.coordinator.environment import Environment
+from gpsl.replica.coordinator.prefetch.disk_monitor import DiskMonitor
 from gpsl.replica.coordinator.prefetch.intervals import Interval
 from gpsl.replica.coordinator.prefetch.streams import (
     Stream,
@@ -36,9 +38,6 @@ logger = logging.getLogger(__name__)
 
 MAX_OPEN_WINDOWS = 3
 """While clients upload ahead, one window trains, one is ready and one is being filled."""
-RESERVED_DISK_BYTES = 2 * 2**30
-RESERVED_STATE_COUNT = 16
-DISK_RETRY_INTERVAL_S = 30.0
 PRUNE_FRACTION = 1 / 32
 """Deleting visits every stream, so it waits for the next tick unless this share of the rows has committed."""
 _CERTIFICATE_COMMANDS = (
@@ -68,8 +67,7 @@ class RowStore:
         self.streams: dict[StreamKey, Stream] = {}
         self.disk_bytes = self.memory_bytes = 0
         """Of the reserved blocks."""
-        self.disk_problem = ""
-        """Why new blocks go to memory for now."""
+        self.disk = DiskMonitor(environment)
         self.weights_id = b""
         """That of the final client-side weights, whose rows are copied between replicas. Empty if unknown."""
         self.prune_count = 0
@@ -86,7 +84,6 @@ class RowStore:
         self._deletions: dict[int, local.DeleteBlocks] = defaultdict(lambda: local.DeleteBlocks([], [], []))
         self._serials = [set(client.serials) for client in state.clients]
         self._pruned_index = self._pruned_step = 0
-        self._disk_retry_time = 0.0
         self._cleared_index = state.applied_index
         self._invalidation_indices: dict[int, int] = {}
 
@@ -102,14 +99,15 @@ class RowStore:
     @property
     def max_disk_bytes(self) -> int:
         assert self._state.run
-        return self.disk_bytes if self.disk_problem else self._state.run.settings.training.max_prefetch_bytes
+        if self.disk.error:
+            return self.disk_bytes
+        return min(self.disk.limit_bytes, self._state.run.settings.training.max_prefetch_bytes)
 
     def reserve_space(self, sizes: TensorSizes) -> None:
         """Keep room for the run's model states in memory, and for them and the log on the disk."""
         self._snapshot_bytes = sizes.state_bytes + sizes.client_weight_bytes
         if self._state.run and self._state.run.settings.training.max_prefetch_bytes:
-            byte_count = RESERVED_DISK_BYTES + RESERVED_STATE_COUNT * sizes.state_bytes
-            broadcast_command(self._environment, local.ReserveDiskSpace(byte_count))
+            self.disk.reserve_space(sizes.state_bytes)
 
     def count_max_memory_bytes(self) -> int:
         """Return the part of `max_in_flight_bytes` that the open windows leave."""
@@ -164,7 +162,7 @@ class RowStore:
         if isinstance(event, local.BlocksStored):
             stop = start + event.block_count
             if event.disk_error:
-                self.report_disk_problem(event.disk_error)
+                self.disk.report_error(event.disk_error)
                 self._move_to_memory(stream, start, stop)
             stream.stored.add_interval(start, stop)
             if transfer.is_void:
@@ -177,11 +175,18 @@ class RowStore:
             del self._transfers[event.transfer_id]
         return transfer
 
-    def report_disk_problem(self, detail: str) -> None:
-        if not self.disk_problem:
-            logger.warning("the disk of --prefetch-dir takes no rows for now: %s", detail)
-        self.disk_problem = detail
-        self._disk_retry_time = self._environment.get_time() + DISK_RETRY_INTERVAL_S
+    def handle_disk_measurement(self, event: local.DiskMeasured) -> None:
+        if self._state.run is None:
+            return
+        previous_bytes, transit_bytes = self.max_disk_bytes, 0
+        for transfer in self._transfers.values():
+            if (blocks := transfer.destination).uses_disk:
+                transit_bytes += (blocks.stop - transfer.next_block) * blocks.file.block_bytes
+        if excess_bytes := self.disk.handle_measurement(event, max(0, self.disk_bytes - transit_bytes)):
+            logger.warning("deleting %d bytes of stored rows, because the log needs the space", excess_bytes)
+            self._evict_blocks(excess_bytes)
+        if self.max_disk_bytes != previous_bytes:
+            self._prune_streams()
 
     def discard_blocks(self, stream: Stream, start: int, stop: int) -> None:
         """Delete the stored ones of these blocks, so that they are requested again."""
@@ -193,7 +198,7 @@ class RowStore:
         """Delete each whole file: finding its other damaged blocks one window at a time would be slow."""
         if damaged := [stream for stream in dict.fromkeys(streams) if self.streams.get(stream.key) is stream]:
             if any(stream.has_disk_file for stream in damaged):
-                self.report_disk_problem("stored rows were missing or damaged, and are requested again")
+                self.disk.report_error("stored rows were missing or damaged, and are requested again")
             self.loss_count += 1
             self._delete_streams(damaged)
 
@@ -220,6 +225,8 @@ class RowStore:
         run = self._state.run
         if isinstance(command, _CERTIFICATE_COMMANDS):
             previous, self._serials = self._serials, [set(client.serials) for client in self._state.clients]
+            if isinstance(command, commands.RevokeCertificates):
+                return  # The client itself has replaced them, as in a renewal.
             clients = {client for client, serials in enumerate(previous) if serials - self._serials[client]}
             self.loss_count += bool(clients)
             self._record_invalidated_range(clients)
@@ -230,9 +237,9 @@ class RowStore:
             self.loss_count += 1
             self.weights_id, self._cleared_index = b"", self._state.applied_index
             self._delete_streams(list(self.streams.values()))
-            self.disk_problem = ""
+            self.disk.error = ""
         elif self.streams and run and run.is_finished:  # Only the final evaluation may still need rows.
-            self.disk_problem = ""
+            self.disk.error = ""
             self._delete_streams(
                 [
                     s
@@ -253,14 +260,14 @@ class RowStore:
             self._prune_streams()
 
     def handle_tick(self) -> None:
-        if self.disk_problem and self._environment.get_time() >= self._disk_retry_time:
-            self.disk_problem = ""
-            self._prune_streams()
-        elif self._pruned_index != self._state.applied_index:
+        if (run := self._state.run) and run.settings.training.max_prefetch_bytes and not run.is_finished:
+            self.disk.handle_tick()
+        if self._pruned_index != self._state.applied_index:
             self._prune_streams()
 
     def handle_gateway_restart(self) -> None:
         """Every gateway has been replaced. Delete what the unfinished transfers may have written."""
+        self.disk.handle_gateway_restart()
         transfers, self._transfers = self._transfers, {}
         for deletion in self._deletions.values():
             deletion.transfer_ids.clear()
@@ -287,6 +294,21 @@ class RowStore:
         stream.stored.remove_interval(start, stop)
         transfer = self._add_transfer(stream, stream.get_range(start, stop))
         self._delete_data(stream, start, stop).transfer_ids.append(transfer.transfer_id)
+
+    def _evict_blocks(self, byte_count: int) -> None:
+        """Delete the rows on the disk that are needed last. Validation rows go after all others."""
+        streams = [stream for stream in self.streams.values() if stream.on_disk]
+        for epoch in sorted({s.key.epoch for s in streams} - {commands.VALIDATION_EPOCH}, reverse=True):
+            group = [stream for stream in streams if stream.key.epoch == epoch]
+            group_bytes = sum(len(stream.on_disk) * stream.file.block_bytes for stream in group)
+            for stream in group:
+                block_count = math.ceil(len(stream.on_disk) * byte_count / group_bytes)
+                for start, stop in reversed(stream.on_disk.list_intervals(0, stream.block_count)):
+                    self.discard_blocks(stream, max(start, stop - block_count), stop)
+                    block_count -= stop - start
+            if (byte_count := byte_count - group_bytes) <= 0:
+                return
+        self._delete_streams([stream for stream in streams if stream.key.epoch == commands.VALIDATION_EPOCH])
 
     def _prune_streams(self) -> None:
         if (run := self._state.run) is None:

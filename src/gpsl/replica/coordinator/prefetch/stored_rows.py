@@ -85,6 +85,14 @@ class StoredRows:
     def list_runs(self, client: int) -> list[BlockRun]:
         return self._runs.get(client, [])
 
+    def has_rows_in_transit(self, client: int) -> bool:
+        """Return whether a transfer or a deletion is under way for each block that `client` lacks."""
+        return (
+            client in self.missing_clients
+            and not self._is_requested
+            and all(stream.reserved.contains_interval(*blocks) for stream, *blocks in self._runs[client])
+        )
+
     def check_client(self, client: int) -> None:
         """Call this when the store has gained blocks of `client`."""
         if (

@@ -75,6 +75,11 @@ class UploadScheduler:
     def begin_session(self, client: int) -> None:
         self._states.pop(client, None)
 
+    def has_open_requests(self, client: int) -> bool:
+        """Return whether `client` has a session that owes rows."""
+        session = self._states[client]
+        return client in self._sessions and session.required_count + session.ahead_count > 0
+
     def handle_transfer_event(self, event: TransferEvent) -> OpenUpload | None:
         """Return None for a transfer that this scheduler has not requested."""
         if (upload := self._uploads.get(event.transfer_id)) is None:

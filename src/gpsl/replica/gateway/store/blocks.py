@@ -17,10 +17,14 @@ from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from gpsl.replica.messages.row_blocks import NONCE_BYTES, OVERHEAD_BYTES, BlockRange
-from gpsl.replica.messages.store_messages import DeleteBlocks, StoreEvent, TransferAborted
+from gpsl.replica.messages.store_messages import DeleteBlocks, DiskMeasured, StoreEvent, TransferAborted
 from gpsl.storage.sparse_files import SparseDisk, SparseFiles
 
 logger = logging.getLogger(__name__)
+
+TEST_FILE_ADDRESS = 1
+"""No stream has it, because their addresses are multiples of the page size."""
+TEST_FILE_BYTES = 2**16
 
 T = TypeVar("T")
 SubmitJob = Callable[[Callable[[SparseDisk], Any], Callable[[Any], None]], None]
@@ -38,12 +42,23 @@ class BlockStorage:
         self.reserved_disk_bytes = 0
         self._memory = memory
         self._submit_job = submit_job
+        self._submitted_count = self._finished_count = self._checked_count = 0
+
+    def check_backlog(self) -> bool:
+        """Return whether a disk job has been unfinished since before the previous call."""
+        has_backlog, self._checked_count = self._finished_count < self._checked_count, self._submitted_count
+        return has_backlog
 
     def run_job(
         self, uses_disk: bool, job: Callable[[SparseDisk | None], T], on_result: Callable[[T], None]
     ) -> None:
+        def finish_job(result: T) -> None:
+            self._finished_count += 1
+            on_result(result)
+
         if uses_disk:
-            self._submit_job(job, on_result)
+            self._submitted_count += 1
+            self._submit_job(job, finish_job)
         else:
             on_result(job(None))
 
@@ -70,6 +85,9 @@ class BlockStorage:
         whole_files = [blocks for blocks in command.whole_files if blocks.uses_disk]
         uses_disk = bool(ranges or whole_files)
         self.run_job(uses_disk, lambda disk: _delete_ranges(disk, ranges, whole_files), report_deletion)
+
+    def measure_disk(self, tests_write: bool, emit: Callable[[StoreEvent], None]) -> None:
+        self.run_job(True, lambda disk: _measure_disk(disk, tests_write), emit)
 
     def _write_range(self, disk: SparseDisk | None, blocks: BlockRange, plaintext: memoryview) -> WriteResult:
         file, disk_error = blocks.file, ""
@@ -102,6 +120,20 @@ class BlockStorage:
             if all(plaintexts):
                 break
         return plaintexts
+
+
+def _measure_disk(disk: SparseDisk | None, tests_write: bool) -> DiskMeasured:
+    assert disk
+    try:
+        free_bytes = disk.measure_free_bytes()
+        if tests_write:
+            try:
+                disk.write_range(TEST_FILE_ADDRESS, 0, bytes(TEST_FILE_BYTES))
+            finally:
+                disk.delete_file(TEST_FILE_ADDRESS, TEST_FILE_BYTES)
+    except OSError as error:
+        return DiskMeasured(error=error.strerror or str(error))
+    return DiskMeasured(free_bytes, tests_write)
 
 
 def _encrypt_blocks(blocks: BlockRange, plaintext: memoryview) -> bytes:

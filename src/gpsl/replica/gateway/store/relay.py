@@ -26,6 +26,7 @@ class StoreRelay:
         self.uploads = UploadRelay(emit, storage, chain, find_session)
         self.fills = WindowFiller(emit, storage, arena)
         self.peers = PeerLinks(emit, storage, dial_peer)
+        self.check_backlog = storage.check_backlog
         self._emit = emit
         self._storage = storage
 
@@ -50,6 +51,8 @@ class StoreRelay:
                 self.peers.close_link(command.replica_id)
             case local.ReserveDiskSpace():
                 self._storage.reserved_disk_bytes = command.byte_count
+            case local.MeasureDisk():
+                self._storage.measure_disk(command.tests_write, self._emit)
 
     def _read_plaintext(self, command: local.ReadPlaintext) -> None:
         def report_blocks(blocks: list[bytes]) -> None:
