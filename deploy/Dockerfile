@@ -1,4 +1,4 @@
-# One image for replicas, clients and the operator. See docs/containers.md.
+# One image for replicas, clients and the operator. See docs/guides/containers.md.
 FROM python:3.11-bookworm AS build
 ARG EXTRAS=xray
 WORKDIR /source

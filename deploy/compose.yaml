@@ -1,4 +1,4 @@
-# A trial on one machine: 3 replicas, and 2 clinics with generated X-rays. See docs/containers.md.
+# A trial on one machine: 3 replicas, and 2 clinics with generated X-rays. See docs/guides/containers.md.
 # The replicas' volume has neither the CA's key nor a client's. In production, give each host only its own bundle.
 name: gpsl-trial
 

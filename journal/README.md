@@ -2,7 +2,7 @@
 
 `decisions/` has one file for each design decision: the problem, the options with their measurements, and the failed attempts.
 `bugs/` has one file for each defect, named after its symptom. Entries describe the code of their time, so their paths and
-figures can be out of date. The [manual](../README.md#documentation) describes the present product.
+figures can be out of date. The [manual](../docs/README.md) describes the present product.
 
 ## Sampling and membership
 
@@ -129,6 +129,7 @@ figures can be out of date. The [manual](../README.md#documentation) describes t
 - [Subpackages by job](decisions/package-layout.md)
 - [Tests that earlier fixes had weakened](decisions/weakened-tests.md)
 - [A window has one state machine](decisions/window-state-machine.md)
+- [Figures that the manual no longer has](decisions/earlier-figures.md)
 
 ## Prefetch
 

@@ -101,7 +101,7 @@ class AugmentedFashionTask(FashionTask):
 
 
 class DocsTask(GeneratedTask):
-    """The example of docs/tasks.md, at its constant rate."""
+    """The example of the README, at its constant rate."""
 
     def build_client_model(self):
         return nn.Sequential(nn.Linear(20, 16), nn.ReLU())

@@ -65,7 +65,7 @@ risk of 2.2, and `gpsl tune` can verify it beyond that.
 
 With that, the SGD Task loses 0.23 ± 0.12 (15 seeds). What remains is the price of the lost steps: 0.64 ± 0.14 on the worst of about 160 fresh Tasks (index
 431, 20,000 steps), and 0.40 ± 0.08 on the next. A minimum of 25,000 steps would avoid the first but not the second, and would make the suite's CNN four times
-slower. A shorter trial would not separate the reference. [Performance](../../docs/performance.md#accuracy) has the results.
+slower. A shorter trial would not separate the reference. [Performance](../../docs/reference/performance.md#accuracy) has the results.
 
 ## The time
 

@@ -5,7 +5,7 @@ model-run tests of accuracy.
 
 **The problem.** Every automatic schedule was fitted to a suite, and fresh Tasks broke each. It got [one more attempt](high-adam-rate.md), which
 deleted three fitted corrections and limited the staleness by the rate. A regression on unscaled targets then still lost 0.7 to 0.9 points of R², and
-[several of an independent test's fresh Tasks](../../docs/performance.md#accuracy) lost more. They lose at a staleness of only 16, so another constant would not help.
+[several of an independent test's fresh Tasks](../../docs/reference/performance.md#accuracy) lost more. They lose at a staleness of only 16, so another constant would not help.
 
 **The fix.** A run without schedule settings has the pipeline of `window_steps = 1`: the Task's optimizer, and no trial. `automatic_schedule = true` selects the former default.
 

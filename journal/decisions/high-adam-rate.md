@@ -30,7 +30,7 @@ Points against exact training on the same batches, without the corrections, in r
 | Three, SGD at 0.01 with a momentum of 0.99 | −0.09 ± 0.32 | −0.03 ± 0.24 | −0.49 ± 0.08 |
 
 Bold is the new default, and the other rows train exactly. So more rounds cure the long runs, but not the deep halves at high rates, which lose at any staleness.
-The margin for deep halves is thin. [Performance](../../docs/performance.md#accuracy) has the Tasks that chose no constant. One of them, a regression, still loses 0.71.
+The margin for deep halves is thin. [Performance](../../docs/reference/performance.md#accuracy) has the Tasks that chose no constant. One of them, a regression, still loses 0.71.
 
 ## What failed
 

@@ -144,7 +144,7 @@ Wrong guess: that memory traffic explained the distance to the roofline. Three q
 machine is busy. PyTorch bypasses oneDNN for 1 x 1 convolutions only with one thread and fewer than 16 images, so the example's 4 threads need no trick.
 The trainer's own matrix product gained nothing measurable.
 
-Only narrower arithmetic helps, so that became `training.client_mixed_precision`. [Performance](../../docs/performance.md#a-clinics-processor) has its times. Each client decides by
+Only narrower arithmetic helps, so that became `training.client_mixed_precision`. [Performance](earlier-figures.md#a-clinics-processor) has its times. Each client decides by
 its own CPU, because one old host that emulated bfloat16 would slow the whole run. P6 already requires the same CPU type. The example wrote byte-identical
 weights with and without a kill of two clients and of the leader (16 steps at 2 x 2). Autocast in the example's own `forward` failed first: the comparison with the
 unsplit model refuses it.

@@ -40,7 +40,7 @@ class Table(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 
 class TrainingSettings(Table, frozen=True):
-    """The `[training]` table. For the meaning of None, see docs/configuration.md."""
+    """The `[training]` table. For the meaning of None, see docs/reference/configuration.md."""
 
     batch_size: PositiveInt = 256
     epochs: PositiveInt = 1

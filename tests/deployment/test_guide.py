@@ -1,4 +1,4 @@
-"""Follows docs/deployment.md, with one process for each node."""
+"""Follows docs/guides/operator.md, with one process for each node."""
 
 import json
 import shutil

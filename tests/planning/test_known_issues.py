@@ -1,4 +1,4 @@
-"""The open bug of the automatic schedule, which is why it is not the default. README.md lists it."""
+"""The open bug of the automatic schedule, which is why it is not the default. See docs/known-issues.md."""
 
 import msgspec
 import pytest

@@ -1,4 +1,4 @@
-"""A ready dataset for a directory of images with a labels CSV; see docs/data.md.
+"""A ready dataset for a directory of images with a labels CSV; see docs/reference/image-data.md.
 
 The public names load on first use, so that reading a CSV file does not import torch.
 """

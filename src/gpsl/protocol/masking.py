@@ -3,7 +3,7 @@
 A window's participants form a ring in client order, and each shares a key with its nearest neighbors. One
 of a pair adds the key's stream to its words, and the other subtracts it. Every participant must answer
 before a window commits, so no pairwise mask is ever recovered. One participant adds a further mask, whose key
-it sends once the window is sealed. docs/secure-aggregation.md states the threat model.
+it sends once the window is sealed. docs/guides/privacy-officer.md states the threat model.
 """
 
 import bisect

@@ -1,4 +1,4 @@
-"""The versions of the protocol between replicas and their clients and operators. See docs/protocol.md.
+"""The protocol versions of replicas, clients and operators. See docs/guides/contributing.md.
 
 Rules:
 - A release speaks the versions from `MIN_PROTOCOL_VERSION` to `PROTOCOL_VERSION`, which include the previous

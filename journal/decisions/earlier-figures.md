@@ -1,4 +1,8 @@
-# Performance
+# Figures that the manual no longer has
+
+The manual states each figure once, and only for the present code. Its rewrite for 0.5.0 found that most measured figures were of release 0.3.0 or 0.4.0,
+or single runs on a loaded machine. Repeating all of them would have taken the benchmark machine for hours, and deleting them would have lost the only
+record of some limits. So they are kept here as they stood, and the manual has those that were measured again.
 
 Figures come from `gpsl simulate` on AMD EPYC virtual machines, with TLS and 3 replicas that fsync. Real clients also fsync their records, but simulated ones do not. Every finished run passed its
 audit. A machine's speed varies by a factor of two with its host's load, so compare only figures that were measured in turn.
@@ -34,7 +38,7 @@ The workload sets `automatic_schedule = true`.
 | With early stopping, which has no trial | Modelled | 7 hours |
 | With the default, exact training | Modelled | **About 35 hours**; 39 with the step times of an overloaded machine |
 
-The reference passes its [trial](schedule.md#the-trial), and its staleness reaches 23,432 steps. Training starts 10 s after the command.
+The reference passes its [trial](../../docs/reference/schedule.md#the-trial), and its staleness reaches 23,432 steps. Training starts 10 s after the command.
 
 **The limit** is the stalls: each of the 16 rounds of feedback through all clients takes 7 to 13 s, a failed trial would add 7 hours, and 1 × 1 would take about 35. The
 time of one seed depends on which round meets which stall. `gpsl plan` models it.
@@ -87,13 +91,13 @@ Two more lose 0.5 and 0.6, which is within one standard error of the gate. On re
 
 Explicit windows can lose too: `held_out_transformer.toml`, with two of its three layers at the client, loses 1.3 ± 0.2 at 8 × 2 over 3,000 steps and 3 seeds.
 
-Most other named Tasks of the [accuracy suite](../benchmarks/accuracy) [train exactly](schedule.md#what-to-expect), because of their rate or
+Most other named Tasks of the [accuracy suite](../../benchmarks/accuracy) [train exactly](../../docs/reference/schedule.md#the-automatic-schedule), because of their rate or
 the size of their client half. Its ResNets, its random Tasks and its longer runs are not measured with this update. Use `gpsl tune` for your own model.
 
 ## Without delays or stalls
 
 `benchmarks/run lan` and `benchmarks/run synchronous`. The trainer's one core is the limit of a pipelined run. It
-[replays](../journal/step-capture.md) a small model's step, and has [its own matrix product](../journal/matrix-products.md) on AMD
+[replays](step-capture.md) a small model's step, and has [its own matrix product](matrix-products.md) on AMD
 processors. With plain Adam a step takes 0.42 to 0.63 ms on a shared Zen 5 (`benchmarks/run trainer`), against
 0.16 ms for its matrix products at the core's peak rate.
 
@@ -161,14 +165,14 @@ B = 2,048, on 32 cores that other work shared.
 
 ## A ResNet on the CPU
 
-A server half of ResNet-18's size gets [4 threads](../journal/trainer-threads.md) at B = 16. The suite's steps then take 36 and 40 ms on idle cores, against over 90 ms on one thread.
+A server half of ResNet-18's size gets [4 threads](trainer-threads.md) at B = 16. The suite's steps then take 36 and 40 ms on idle cores, against over 90 ms on one thread.
 
 `benchmarks/run resnet` trains the stem cut on the reference's clients, links and stalls, at 209 × 2. On 8 cores that also ran all replicas and clients, its first 836 steps
 took 83 s, including the pipeline's start. That rate is 3.2 hours for 117,188 steps.
 
 ## The X-ray epoch
 
-`benchmarks/run xray`: the reference's clients and stalls on links of 10 to 100 Mbit/s, with the [X-ray example's](../examples/chest_xray/README.md) tensor
+`benchmarks/run xray`: the reference's clients and stalls on links of 10 to 100 Mbit/s, with the [X-ray example's](../../examples/chest_xray/README.md) tensor
 sizes, codes and compressibility, and almost none of its arithmetic. `benchmarks/run xray_outages` adds outages for 0.1% of the time and 0.01% corrupt files.
 One run each of 12,510 steps at an explicit 139 × 3, the second with deferral, on 32 cores shared with other work:
 
@@ -185,8 +189,8 @@ One run each of 12,510 steps at an explicit 139 × 3, the second with deferral, 
 
 **The limit** is the uplink of a clinic with 399,314 images and 12.8 Mbit/s, which allows 17.0 steps/s. It idles while the pipeline waits for another clinic's long stall.
 
-The example itself trains exactly, which takes [days](../examples/chest_xray/README.md#epoch-time). For whole epochs at 139 × 3 and three seeds, the plan gives
-1.26 to 1.32 times as long with outages. [The journal](../journal/xray-bytes.md) has each change's gain.
+The example itself trains exactly, which takes [days](../../examples/chest_xray/README.md#epoch-time). For whole epochs at 139 × 3 and three seeds, the plan gives
+1.26 to 1.32 times as long with outages. [The journal](xray-bytes.md) has each change's gain.
 
 ### A clinic's processor
 
@@ -202,4 +206,55 @@ A large clinic has memory for few graphs, so it repeats most forward passes. **T
 ## Uncompressed activations
 
 With ResNet-18's activations in bfloat16, a step takes 103 MB each way, so the leader's link or memory bandwidth bounds the rate. A failover then repeats a
-window's whole traffic before its first commit. `benchmarks/run resnet_size` measures this case, and needs about 85 GiB. [The journal](../journal/data-plane.md) has the roofline.
+window's whole traffic before its first commit. `benchmarks/run resnet_size` measures this case, and needs about 85 GiB. [The journal](data-plane.md) has the roofline.
+
+## The cost of a membership event
+
+`python -m benchmarks.event_cost`: 400 steps at 4 × 8, 40 clients at 20 Mbit/s, 32 KB a sample, on one loaded 32-core
+machine. The absent client has 0.9% of the pool. One run each.
+
+| Event | Time | Longest commit gap | Additional upload |
+| --- | --- | --- | --- |
+| None | 72 s | 1.4 s | |
+| 11 unreadable samples (0.01%) | 74 s | 1.8 s | 0.00% |
+| A departure after a timeout of 12 s | 88 s | 14.2 s | 0.06% |
+| The same, and a return | 88 s | 13.4 s | 0.07% |
+| An outage of 90 s, with `deferral_timeout_s = 45` | 119 s | 45.3 s | 0.06% |
+
+A departure selects the open windows anew for up to 2 s. Untrained windows beyond that are closed, and requested again later.
+
+## Deferral
+
+In a [model](deferral.md) of a 5-hour epoch without departures, where the 180 smallest of 900 clients hold a rare class:
+
+| Offline | Hours, always waiting | Hours, deferring | The rare class's share: first tenth; last tenth |
+| --- | --- | --- | --- |
+| All, 0.1% of the time | 11.2 | 6.4 | 1.00; 1.00 times the expected |
+| The smallest 180, 2% | 43 | 10.5 | 0.97; 1.07 |
+| The smallest 180, 15% | 305 | 177 | 0.71; 1.27 |
+
+## Image decoding
+
+Milliseconds for each 2,500 x 3,000 image, resized to 224 x 224, from the page cache on one core of a loaded AMD EPYC
+host (medians of 3 runs through `prefetch_samples`):
+
+| Format | Time |
+| --- | --- |
+| Uncompressed 12-bit DICOM | 22 |
+| JPEG Lossless DICOM | 88 |
+| JPEG-LS DICOM | 202 |
+| Lossless JPEG 2000 DICOM | 1,348 |
+| 16-bit PNG | 143 |
+| 8-bit PNG | 61 |
+| RGB JPEG | 58 |
+
+At 88 ms an image, a clinic with 400,000 images decodes for 10 core-hours in each epoch and each `--check`. Downscaled
+copies avoid that: a 320 x 390 JPEG takes 2 ms. Reading a CSV with 400,000 rows and 14 classes takes about 5 s.
+
+## Other figures
+
+- With ResNet-18's tensor sizes and 900 clients, the manual's table of the leader's memory gives about 4.7 GiB. The leader peaked 1.1 to 3.2 GiB above the bytes in flight.
+- A gateway moves about 1.7 Gbit/s each way. Compression's fifth of a core covers about 0.5 Gbit/s.
+- From 1 MiB, the pacing limit reaches the rate of fast clients in about 3 s, and of 10 Mbit/s clients in about 6 s.
+- In 1,000 random correct runs with tiny pools, B = 1, single clients, many epochs and frequent departures, no family-wise bound of the audit was below 1
+  (`python -m tests.audit.calibration 1000 100`).
