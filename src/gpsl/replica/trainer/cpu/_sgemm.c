@@ -6,12 +6,9 @@
  */
 
 #include <immintrin.h>
-#include <stddef.h>
 #include <stdint.h>
 
-#define INLINE static inline __attribute__((always_inline))
-#define UNROLL _Pragma("GCC unroll 8")
-#define MIN(a, b) ((a) < (b) ? (a) : (b))
+#include "_product.h"
 
 enum {
     MAX_TILE_ROWS = 8,
@@ -30,32 +27,31 @@ typedef void sgemm_function(const char *, const char *, const int *, const int *
                             const float *, const int *, const float *, const int *, const float *, float *,
                             const int *);
 
-typedef struct {
-    const float *data;
-    ptrdiff_t row_stride, column_stride;
-} matrix;
-
-/* C[rows x columns] = alpha * A[rows x depth] * B[depth x columns] + beta * C, where C is row-major. */
-typedef struct {
-    int rows, columns, depth;
-    float alpha, beta;
-    matrix a, b;
-    float *c;
-    ptrdiff_t c_stride;
-} product;
-
 INLINE matrix slice_matrix(matrix source, ptrdiff_t row, ptrdiff_t column) {
     source.data += row * source.row_stride + column * source.column_stride;
     return source;
 }
 
+/* Return the part of `p` that computes C from `row` and `column` on. */
+INLINE product slice_product(product p, ptrdiff_t row, ptrdiff_t column) {
+    p.rows -= row;
+    p.columns -= column;
+    p.a = slice_matrix(p.a, row, 0);
+    p.b = slice_matrix(p.b, 0, column);
+    p.c += row * p.c_stride + column;
+    if (p.addend.data) p.addend = slice_matrix(p.addend, row, column);
+    if (p.gate) p.gate += row * p.c_stride + column;
+    return p;
+}
+
 /* Copy column-major `source` to row-major `target`. The last column is repeated up to a multiple of 4. */
-INLINE void transpose_into(float *target, int target_stride, matrix source, int rows, int columns) {
-    for (int column = 0; column < columns; column += 4) {
+INLINE void transpose_into(float *target, ptrdiff_t target_stride, matrix source, ptrdiff_t rows,
+                           ptrdiff_t columns) {
+    for (ptrdiff_t column = 0; column < columns; column += 4) {
         const float *starts[4];
         for (int i = 0; i < 4; i++)
             starts[i] = source.data + MIN(column + i, columns - 1) * source.column_stride;
-        int row = 0;
+        ptrdiff_t row = 0;
         for (; row + 4 <= rows; row += 4) {
             __m128 block[4];
             for (int i = 0; i < 4; i++) block[i] = _mm_loadu_ps(starts[i] + row);
@@ -70,8 +66,8 @@ INLINE void transpose_into(float *target, int target_stride, matrix source, int 
 /* Return the percentage of nonzeros in a sample of A. The factor 37 spreads the sample over the depth. */
 static int estimate_density(product p) {
     int nonzero_count = 0;
-    for (int i = 0; i < DENSITY_SAMPLES; i++) {
-        int row = i * p.rows / DENSITY_SAMPLES, k = i * 37 % DENSITY_SAMPLES * p.depth / DENSITY_SAMPLES;
+    for (size_t i = 0; i < DENSITY_SAMPLES; i++) {
+        size_t row = i * p.rows / DENSITY_SAMPLES, k = i * 37 % DENSITY_SAMPLES * p.depth / DENSITY_SAMPLES;
         nonzero_count += *slice_matrix(p.a, row, k).data != 0;
     }
     return 100 * nonzero_count / DENSITY_SAMPLES;
@@ -86,6 +82,8 @@ static int estimate_density(product p) {
 #define LOAD_MASKED(source, count) _mm256_maskload_ps(source, MASK_AVX2(count))
 #define STORE_MASKED(target, count, values) _mm256_maskstore_ps(target, MASK_AVX2(count), values)
 #define NONZERO_LANES(values) _mm256_movemask_ps(_mm256_cmp_ps(values, _mm256_setzero_ps(), _CMP_NEQ_UQ))
+#define RECTIFY(values) _mm256_max_ps(_mm256_setzero_ps(), values)
+#define APPLY_GATE(values, gate) _mm256_and_ps(values, _mm256_cmp_ps(gate, _mm256_setzero_ps(), _CMP_NLE_UQ))
 #define NAME(name) name##_avx2
 #include "_sgemm_kernel.h"
 
@@ -96,6 +94,9 @@ static int estimate_density(product p) {
 #define LOAD_MASKED(source, count) _mm512_maskz_loadu_ps((1 << (count)) - 1, source)
 #define STORE_MASKED(target, count, values) _mm512_mask_storeu_ps(target, (1 << (count)) - 1, values)
 #define NONZERO_LANES(values) _mm512_cmp_ps_mask(values, _mm512_setzero_ps(), _CMP_NEQ_UQ)
+#define RECTIFY(values) _mm512_max_ps(_mm512_setzero_ps(), values)
+#define APPLY_GATE(values, gate) \
+    _mm512_maskz_mov_ps(_mm512_cmp_ps_mask(gate, _mm512_setzero_ps(), _CMP_NLE_UQ), values)
 #define NAME(name) name##_avx512
 #include "_sgemm_kernel.h"
 
@@ -111,6 +112,20 @@ int detect_vector_bits(void) {
     return __builtin_cpu_supports("avx512f") ? 512 : 256;
 }
 
+void compute_product(product p) {
+    for (ptrdiff_t row = 0; row < p.rows; row += BLOCK_ROWS)
+        for (ptrdiff_t inner = 0; inner == 0 || inner < p.depth; inner += PANEL_DEPTH) {
+            product block = slice_product(p, row, 0);
+            block.rows = MIN(BLOCK_ROWS, block.rows);
+            block.depth = MIN(PANEL_DEPTH, p.depth - inner);
+            block.a = slice_matrix(block.a, 0, inner);
+            block.b = slice_matrix(block.b, inner, 0);
+            if (inner) block.beta = 1, block.addend = (matrix){block.c, p.c_stride, 1};
+            if (inner + PANEL_DEPTH < p.depth) block.is_rectified = 0, block.gate = NULL;
+            (vector_bits == 512 ? multiply_block_avx512 : multiply_block_avx2)(block);
+        }
+}
+
 /* A column-major operand, read as row-major, is its own transpose. */
 static matrix view_transpose(const float *data, char operation, int stride) {
     return operation == 'N' || operation == 'n' ? (matrix){data, stride, 1} : (matrix){data, 1, stride};
@@ -123,19 +138,17 @@ void sgemm_(const char *transa, const char *transb, const int *m, const int *n, 
         original_sgemm(transa, transb, m, n, k, alpha, a, lda, b, ldb, beta, c, ldc);
         return;
     }
-    for (ptrdiff_t row = 0; row < *n; row += BLOCK_ROWS)
-        for (ptrdiff_t inner = 0; inner == 0 || inner < *k; inner += PANEL_DEPTH) {
-            product block = {
-                .rows = MIN(BLOCK_ROWS, *n - row),
-                .columns = *m,
-                .depth = MIN(PANEL_DEPTH, *k - inner),
-                .alpha = *alpha,
-                .beta = inner ? 1 : *beta,
-                .a = slice_matrix(view_transpose(b, *transb, *ldb), row, inner),
-                .b = slice_matrix(view_transpose(a, *transa, *lda), inner, 0),
-                .c = c + row * *ldc,
-                .c_stride = *ldc,
-            };
-            (vector_bits == 512 ? multiply_block_avx512 : multiply_block_avx2)(block);
-        }
+    compute_product((product){
+        .rows = *n,
+        .columns = *m,
+        .depth = *k,
+        .alpha = *alpha,
+        .beta = *beta,
+        .a = view_transpose(b, *transb, *ldb),
+        .b = view_transpose(a, *transa, *lda),
+        /* With beta = 0, C may be uninitialized, and 0 * NaN is NaN. */
+        .addend = {*beta != 0 ? c : NULL, *ldc, 1},
+        .c = c,
+        .c_stride = *ldc,
+    });
 }

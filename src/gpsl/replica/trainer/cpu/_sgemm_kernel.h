@@ -6,6 +6,7 @@
  *   MAX_SPARSE_DENSITY         the percentage of nonzeros in A up to which skipping its zeros pays
  *   LOAD_MASKED, STORE_MASKED  access only the first `count` lanes
  *   NONZERO_LANES(values)      a bit for each lane that is not zero, NaN included
+ *   RECTIFY(values), APPLY_GATE(values, gate)  a ReLU and its gradient, which both keep NaN
  *   NAME(name)    a unique name
  */
 
@@ -28,133 +29,160 @@ FUNCTION INLINE void NAME(store_lanes)(float *target, int count, vector values) 
 }
 
 /* Copy B into rows of `stride` values. Lanes past `columns` are undefined, and never reach C. */
-FUNCTION INLINE void NAME(pack_panel)(float *panel, int stride, matrix b, int depth, int columns) {
+FUNCTION INLINE void NAME(pack_panel)(float *panel, ptrdiff_t stride, matrix b, ptrdiff_t depth,
+                                      ptrdiff_t columns) {
     if (b.column_stride != 1) {
         transpose_into(panel, stride, b, depth, columns);
         return;
     }
-    for (int k = 0; k < depth; k++)
-        for (int column = 0; column < columns; column += LANES)
+    for (ptrdiff_t k = 0; k < depth; k++)
+        for (ptrdiff_t column = 0; column < columns; column += LANES)
             *(vector *)(panel + k * stride + column) =
                 NAME(load_lanes)(b.data + k * b.row_stride + column, MIN(LANES, columns - column));
 }
 
-FUNCTION INLINE void NAME(store_sums)(product p, int row, int column, int lane_count, vector sums) {
-    float *target = p.c + row * p.c_stride + column;
-    vector result = p.alpha * sums;
-    /* With beta = 0, C may be uninitialized, and 0 * NaN is NaN. */
-    if (p.beta != 0) result += p.beta * NAME(load_lanes)(target, lane_count);
-    NAME(store_lanes)(target, lane_count, result);
+/* Complete and store `vector_count` vectors of a row of C. The last one has `last_lanes` lanes. */
+FUNCTION INLINE void NAME(store_sums)(const product *p, ptrdiff_t row, int vector_count, int last_lanes,
+                                      vector *sums) {
+#define FOR_EACH_VECTOR UNROLL for (int v = 0; v < vector_count; v++)
+#define LANE_COUNT (v < vector_count - 1 ? LANES : last_lanes)
+    if (p->alpha != 1) FOR_EACH_VECTOR sums[v] *= p->alpha;
+    if (p->addend.data) {
+        const float *addend = slice_matrix(p->addend, row, 0).data;
+        FOR_EACH_VECTOR sums[v] += p->beta * NAME(load_lanes)(addend + v * LANES, LANE_COUNT);
+    }
+    if (p->is_rectified) FOR_EACH_VECTOR sums[v] = RECTIFY(sums[v]);
+    if (p->gate) {
+        const float *gate = p->gate + row * p->c_stride;
+        FOR_EACH_VECTOR sums[v] = APPLY_GATE(sums[v], NAME(load_lanes)(gate + v * LANES, LANE_COUNT));
+    }
+    float *target = p->c + row * p->c_stride;
+    FOR_EACH_VECTOR NAME(store_lanes)(target + v * LANES, LANE_COUNT, sums[v]);
+#undef FOR_EACH_VECTOR
+#undef LANE_COUNT
 }
 
 /* tile_rows and vector_count are constants at each call, so the sums stay in registers. */
-FUNCTION INLINE void NAME(multiply_panel)(int tile_rows, int vector_count, product p, const vector *panel) {
-    for (int first_row = 0; first_row < p.rows; first_row += tile_rows) {
+FUNCTION INLINE void NAME(multiply_panel)(int tile_rows, int vector_count, int last_lanes, const product *p,
+                                          const vector *panel) {
+    for (ptrdiff_t first_row = 0; first_row < p->rows; first_row += tile_rows) {
         vector sums[MAX_TILE_ROWS][TILE_VECTORS];
         const float *a_rows[MAX_TILE_ROWS];
         UNROLL for (int i = 0; i < tile_rows; i++) {
-            a_rows[i] = p.a.data + MIN(first_row + i, p.rows - 1) * p.a.row_stride;
+            a_rows[i] = p->a.data + MIN(first_row + i, p->rows - 1) * p->a.row_stride;
             UNROLL for (int v = 0; v < vector_count; v++) sums[i][v] = (vector){0};
         }
-        for (ptrdiff_t k = 0; k < p.depth; k++) {
+        ptrdiff_t offset = 0, stride = p->a.column_stride;
+        for (const vector *b = panel; b != panel + p->depth * vector_count; b += vector_count) {
             UNROLL for (int i = 0; i < tile_rows; i++) {
-                UNROLL for (int v = 0; v < vector_count; v++)
-                    sums[i][v] += a_rows[i][k * p.a.column_stride] * panel[k * TILE_VECTORS + v];
+                UNROLL for (int v = 0; v < vector_count; v++) sums[i][v] += a_rows[i][offset] * b[v];
             }
+            offset += stride;
+            __asm__("" : "+r"(offset)); /* Otherwise GCC advances a pointer for each row. */
         }
         UNROLL for (int i = 0; i < tile_rows; i++) {
-            if (first_row + i >= p.rows) break;
-            UNROLL for (int v = 0; v < vector_count; v++) {
-                int lane_count = v < vector_count - 1 ? LANES : p.columns - v * LANES;
-                NAME(store_sums)(p, first_row + i, v * LANES, lane_count, sums[i][v]);
-            }
+            if (first_row + i < p->rows) NAME(store_sums)(p, first_row + i, vector_count, last_lanes, sums[i]);
         }
     }
+}
+
+/* Return the bits of `count` contiguous values that are not zero. */
+FUNCTION INLINE uint32_t NAME(find_nonzero_bits)(const float *values, ptrdiff_t count) {
+    uint32_t mask = 0;
+    UNROLL for (ptrdiff_t k = 0; k < count; k += LANES)
+        mask |= (uint32_t)NONZERO_LANES(NAME(load_lanes)(values + k, MIN(LANES, count - k))) << k;
+    return mask;
 }
 
 FUNCTION INLINE void NAME(find_nonzeros)(nonzero_masks masks, product p) {
     typedef uint32_t words __attribute__((vector_size(sizeof(vector)), aligned(4), may_alias));
-    for (int first_k = 0; first_k < PANEL_DEPTH; first_k += 32) {
-        int last_k = MIN(first_k + 32, p.depth);
-        if (p.a.column_stride == 1)
-            for (int row = 0; row < p.rows; row++) {
-                uint32_t mask = 0;
-                for (int k = first_k; k < last_k; k += LANES) {
-                    vector values = NAME(load_lanes)(slice_matrix(p.a, row, k).data, MIN(LANES, last_k - k));
-                    mask |= (uint32_t)NONZERO_LANES(values) << k % 32;
-                }
-                masks[first_k / 32][row] = mask;
+    if (p.a.column_stride == 1)
+        for (ptrdiff_t row = 0; row < p.rows; row++) {
+            UNROLL for (ptrdiff_t k = 0; k < PANEL_DEPTH; k += 32) {
+                const float *values = p.a.data + row * p.a.row_stride + k;
+                masks[k / 32][row] = k + 32 <= p.depth ? NAME(find_nonzero_bits)(values, 32)
+                                                       : NAME(find_nonzero_bits)(values, p.depth - k);
             }
-        else
-            for (int row = 0; row < p.rows; row += LANES) {
+        }
+    else
+        for (ptrdiff_t first_k = 0; first_k < PANEL_DEPTH; first_k += 32)
+            for (ptrdiff_t row = 0; row < p.rows; row += LANES) {
                 int row_count = MIN(LANES, p.rows - row);
                 words mask = {0};
-                for (int k = first_k; k < last_k; k++) {
-                    vector values = NAME(load_lanes)(slice_matrix(p.a, row, k).data, row_count);
-                    mask |= (words)(values != 0) & (1u << k % 32);
+                for (ptrdiff_t k = MIN(first_k + 32, p.depth) - 1; k >= first_k; k--) {
+                    vector values = NAME(load_lanes)(p.a.data + row + k * p.a.column_stride, row_count);
+                    mask = mask + mask - (words)(values != 0);
                 }
                 *(words *)&masks[first_k / 32][row] = mask;
             }
-    }
 }
 
-FUNCTION INLINE int NAME(is_finite)(const vector *values, int count) {
-    int nonfinite_lanes = 0;
-    for (int i = 0; i < count; i += SPARSE_VECTORS) {
-        vector zeros = {0};
-        UNROLL for (int v = 0; v < SPARSE_VECTORS; v++) zeros += 0 * values[i + v];
-        nonfinite_lanes |= NONZERO_LANES(zeros);
+FUNCTION INLINE int NAME(is_finite)(const vector *values, ptrdiff_t count) {
+    vector zeros[SPARSE_VECTORS] = {0};
+    for (ptrdiff_t i = 0; i < count; i += SPARSE_VECTORS) {
+        UNROLL for (int v = 0; v < SPARSE_VECTORS; v++) zeros[v] += 0 * values[i + v];
     }
-    return !nonfinite_lanes;
+    UNROLL for (int v = 1; v < SPARSE_VECTORS; v++) zeros[0] += zeros[v];
+    return !NONZERO_LANES(zeros[0]);
+}
+
+/* a_stride is the column stride of A. It is a constant at one of the calls. */
+FUNCTION INLINE void NAME(multiply_nonzeros)(const product *p, ptrdiff_t a_stride, nonzero_masks masks,
+                                             const vector *panel) {
+    for (ptrdiff_t row = 0; row < p->rows; row++) {
+        vector sums[SPARSE_VECTORS] = {0};
+        UNROLL for (ptrdiff_t first_k = 0; first_k < PANEL_DEPTH; first_k += 64) {
+            const float *a_row = slice_matrix(p->a, row, first_k).data;
+            uint64_t mask = masks[first_k / 32][row] | (uint64_t)masks[first_k / 32 + 1][row] << 32;
+            for (; mask; mask &= mask - 1) {
+                ptrdiff_t k = _tzcnt_u64(mask);
+                const vector *b_row = panel + k * SPARSE_VECTORS;
+                __asm__("" : "+r"(b_row)); /* Otherwise GCC computes each vector's address anew. */
+                UNROLL for (int v = 0; v < SPARSE_VECTORS; v++)
+                    sums[v] += a_row[k * a_stride] * b_row[first_k * SPARSE_VECTORS + v];
+            }
+        }
+        NAME(store_sums)(p, row, SPARSE_VECTORS, LANES, sums);
+    }
 }
 
 /* Skip the zeros of A, and add the other terms in the order of multiply_panel.
  * Return the number of columns that are done: whole panels, up to the first one where 0 * B is NaN. */
-FUNCTION static int NAME(multiply_sparse)(product p) {
-    _Alignas(64) vector panel[PANEL_DEPTH * SPARSE_VECTORS];
+FUNCTION static ptrdiff_t NAME(multiply_sparse)(product block) {
+    _Alignas(64) vector copy[PANEL_DEPTH * SPARSE_VECTORS];
     nonzero_masks masks;
-    NAME(find_nonzeros)(masks, p);
-    int column = 0;
-    for (; column + SPARSE_COLUMNS <= p.columns; column += SPARSE_COLUMNS) {
-        matrix b = slice_matrix(p.b, 0, column);
-        NAME(pack_panel)((float *)panel, SPARSE_COLUMNS, b, p.depth, SPARSE_COLUMNS);
+    NAME(find_nonzeros)(masks, block);
+    ptrdiff_t column = 0;
+    for (; column + SPARSE_COLUMNS <= block.columns; column += SPARSE_COLUMNS) {
+        const product p = slice_product(block, 0, column);
+        int is_packed = p.b.column_stride == 1 && p.b.row_stride == SPARSE_COLUMNS &&
+                        (uintptr_t)p.b.data % sizeof(vector) == 0;
+        if (!is_packed) NAME(pack_panel)((float *)copy, SPARSE_COLUMNS, p.b, p.depth, SPARSE_COLUMNS);
+        const vector *panel = is_packed ? (const vector *)p.b.data : copy;
         if (!NAME(is_finite)(panel, p.depth * SPARSE_VECTORS)) break;
-        for (int row = 0; row < p.rows; row++) {
-            vector sums[SPARSE_VECTORS] = {0};
-            for (int word = 0; word < PANEL_DEPTH / 32; word += 2) {
-                uint64_t mask = masks[word][row] | (uint64_t)masks[word + 1][row] << 32;
-                for (; mask; mask &= mask - 1) {
-                    ptrdiff_t k = word * 32 + _tzcnt_u64(mask);
-                    const vector *b_row = panel + k * SPARSE_VECTORS;
-                    __asm__("" : "+r"(b_row)); /* Otherwise GCC computes each vector's address anew. */
-                    UNROLL for (int v = 0; v < SPARSE_VECTORS; v++)
-                        sums[v] += *slice_matrix(p.a, row, k).data * b_row[v];
-                }
-            }
-            UNROLL for (int v = 0; v < SPARSE_VECTORS; v++)
-                NAME(store_sums)(p, row, column + v * LANES, LANES, sums[v]);
-        }
+        if (p.a.column_stride == 1) NAME(multiply_nonzeros)(&p, 1, masks, panel);
+        else NAME(multiply_nonzeros)(&p, p.a.column_stride, masks, panel);
     }
     return column;
 }
 
 FUNCTION static void NAME(multiply_block)(product block) {
-    _Alignas(64) float panel[PANEL_DEPTH * PANEL_COLUMNS];
+    _Alignas(64) vector panel[PANEL_DEPTH * TILE_VECTORS];
     int is_sparse = block.columns >= SPARSE_COLUMNS && MIN(block.rows, block.depth) >= MIN_SPARSE_SIDE &&
                     estimate_density(block) <= MAX_SPARSE_DENSITY;
-    int column = is_sparse ? NAME(multiply_sparse)(block) : 0;
+    ptrdiff_t column = is_sparse ? NAME(multiply_sparse)(block) : 0;
     for (; column < block.columns; column += PANEL_COLUMNS) {
-        product p = block;
-        p.columns = MIN(PANEL_COLUMNS, block.columns - column);
-        p.c += column;
-        NAME(pack_panel)(panel, PANEL_COLUMNS, slice_matrix(p.b, 0, column), p.depth, p.columns);
-        int vector_count = (p.columns + LANES - 1) / LANES;
-        if (vector_count == TILE_VECTORS) NAME(multiply_panel)(6, TILE_VECTORS, p, (vector *)panel);
+        const product p = slice_product(block, 0, column);
+        int columns = MIN(PANEL_COLUMNS, p.columns), vector_count = (columns + LANES - 1) / LANES;
+        int last_lanes = columns - (vector_count - 1) * LANES;
+        NAME(pack_panel)((float *)panel, vector_count * LANES, p.b, p.depth, columns);
+        if (columns == PANEL_COLUMNS) NAME(multiply_panel)(6, TILE_VECTORS, LANES, &p, panel);
+        else if (vector_count == TILE_VECTORS) NAME(multiply_panel)(6, TILE_VECTORS, last_lanes, &p, panel);
 #if TILE_VECTORS == 4
-        else if (vector_count == 3) NAME(multiply_panel)(MAX_TILE_ROWS, 3, p, (vector *)panel);
-        else if (vector_count == 2) NAME(multiply_panel)(MAX_TILE_ROWS, 2, p, (vector *)panel);
+        else if (vector_count == 3) NAME(multiply_panel)(MAX_TILE_ROWS, 3, last_lanes, &p, panel);
+        else if (vector_count == 2) NAME(multiply_panel)(MAX_TILE_ROWS, 2, last_lanes, &p, panel);
 #endif
-        else NAME(multiply_panel)(MAX_TILE_ROWS, 1, p, (vector *)panel);
+        else NAME(multiply_panel)(MAX_TILE_ROWS, 1, last_lanes, &p, panel);
     }
 }
 
@@ -169,4 +197,6 @@ FUNCTION static void NAME(multiply_block)(product block) {
 #undef LOAD_MASKED
 #undef STORE_MASKED
 #undef NONZERO_LANES
+#undef RECTIFY
+#undef APPLY_GATE
 #undef NAME

@@ -14,6 +14,10 @@ import torch
 from torch.optim import SGD, Adam, AdamW, Optimizer
 from torch.overrides import TorchFunctionMode
 
+from gpsl.replica.trainer.cpu.native_adam import NativeAdamStep, build_native_step
+
+_KernelCall = tuple[Callable[..., object], tuple[Any, ...], dict[str, Any]]
+
 
 def step_optimizer(optimizer: Optimizer) -> None:
     if not try_fused_step(optimizer):
@@ -74,12 +78,13 @@ class ReplayedStep:
 
 
 class _KernelRecorder(TorchFunctionMode):
-    """Records the in-place calls of a fused step. A group with gradients has one that takes its options."""
+    """Records the in-place calls of a fused step. The last one of each group takes its options."""
 
     def __init__(self, groups: list[dict[str, Any]]) -> None:
         super().__init__()
         self._groups = [group for group in groups if any(p.grad is not None for p in group["params"])]
-        self._calls: list[tuple[Callable[..., object], tuple[Any, ...], dict[str, Any]]] = []
+        self._calls: list[_KernelCall] = []
+        self._group_steps: list[tuple[list[_KernelCall], NativeAdamStep | None]] = []
 
     def __torch_function__(
         self, func: Any, types: Any, args: tuple[Any, ...] = (), kwargs: dict[str, Any] | None = None
@@ -87,18 +92,21 @@ class _KernelRecorder(TorchFunctionMode):
         kwargs = kwargs or {}
         if func.__name__.endswith("_") and not func.__name__.endswith("__"):
             self._calls.append((func, args, kwargs))
+            if "lr" in kwargs:
+                self._group_steps.append((self._calls, build_native_step(self._calls)))
+                self._calls = []
         return func(*args, **kwargs)
 
     def replay_calls(self) -> None:
-        remaining_groups = iter(self._groups)
-        with torch.no_grad():
-            for function, args, kwargs in self._calls:
-                if "lr" in kwargs:
-                    group = next(remaining_groups)
-                    kwargs.update((name, group[name]) for name in kwargs.keys() & group.keys())
-                    if "beta1" in kwargs:
-                        kwargs["beta1"], kwargs["beta2"] = group["betas"]
-                function(*args, **kwargs)
+        for group, (calls, native_step) in zip(self._groups, self._group_steps, strict=True):
+            if not (native_step and native_step.try_step(group)):
+                options = calls[-1][2]
+                options.update((name, group[name]) for name in options.keys() & group.keys())
+                if "beta1" in options:
+                    options["beta1"], options["beta2"] = group["betas"]
+                with torch.no_grad():
+                    for function, args, kwargs in calls:
+                        function(*args, **kwargs)
 
 
 def is_unmodified(optimizer: Optimizer) -> bool:

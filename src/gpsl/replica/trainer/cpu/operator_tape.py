@@ -14,6 +14,13 @@ from torch.utils._python_dispatch import TorchDispatchMode
 from torch.utils._pytree import tree_leaves, tree_map_only
 
 from gpsl.model.torch_version import IS_TESTED_VERSION
+from gpsl.replica.trainer.cpu.instructions import (
+    BoundOperator,
+    Call,
+    compile_operators,
+    get_lane_count,
+    has_narrow_rows,
+)
 from gpsl.replica.trainer.cpu.state_guard import CaptureError
 
 aten = torch.ops.aten
@@ -78,6 +85,16 @@ class _Call(NamedTuple):
     kwargs: dict[str, Any]
     results: list[_TensorRef | None]
 
+    @property
+    def overwriting_result(self) -> _TensorRef | None:
+        """The result of a ReLU or of its gradient, if it can be written over the first argument."""
+        if self.operator not in (aten.relu.default, aten.threshold_backward.default):
+            return None
+        source, result = self.args[0], self.results[0]
+        assert result
+        layouts = {(ref.dtype, ref.geometry, ref.storage.nbytes()) for ref in (source, result)}
+        return result if len(layouts) == 1 and source.storage not in _find_storages(self.args[1:]) else None
+
 
 class _RecordingAborted(BaseException):
     """Not an `Exception`, so that the recorded code does not handle it."""
@@ -139,7 +156,7 @@ class OperatorTape(TorchDispatchMode):
         if self._total_bytes > MAX_TAPE_BYTES:
             raise CaptureError(f"its tensors exceed {MAX_TAPE_BYTES} bytes")
 
-    def compile_calls(self, outputs: Iterable[torch.Tensor]) -> list[Callable[[], object]]:
+    def compile_calls(self, outputs: Iterable[torch.Tensor]) -> list[Call]:
         """Return calls that repeat the recording, and leave its results in `outputs` again.
 
         A buffer is reused after the last read of its tensor, which keeps a small step in the L2 cache.
@@ -148,19 +165,27 @@ class OperatorTape(TorchDispatchMode):
         last_uses = {s: index for index, call in enumerate(self._calls) for s in _find_storages(call[1:])}
         buffers = {storage: storage for storage in retained}
         free_buffers: dict[int, list[torch.UntypedStorage]] = defaultdict(list)
-        bound_calls = []
+        operators = []
         for index, call in enumerate(self._calls):
+            expiring = {s for s in _find_storages(call[1:]) - retained if last_uses[s] == index}
+            if (
+                (result := call.overwriting_result)
+                and result.storage not in retained
+                and call.args[0].storage in expiring
+            ):
+                buffers[result.storage] = buffers[call.args[0].storage]
+                expiring.remove(call.args[0].storage)
             for storage in _find_storages(call.results) - buffers.keys():
                 candidates = free_buffers[storage.nbytes()]
                 buffers[storage] = candidates.pop() if candidates else storage
             args, kwargs, results = tree_map_only(
                 _TensorRef, lambda ref: ref.build_tensor(buffers[ref.storage]), call[1:]
             )
-            bound_calls += _bind_call(call.operator, args, kwargs, results)
-            for storage in _find_storages(call[1:]) - retained:
-                if last_uses[storage] == index:
-                    free_buffers[storage.nbytes()].append(buffers[storage])
-        return bound_calls
+            calls = _bind_call(call.operator, args, kwargs, results)
+            operators.append(BoundOperator(call.operator, args, kwargs, results, calls))
+            for storage in expiring:
+                free_buffers[storage.nbytes()].append(buffers[storage])
+        return compile_operators(operators)
 
 
 def _find_storages(tree: Any) -> set[torch.UntypedStorage]:
@@ -178,7 +203,7 @@ def _is_replayable(operator: OpOverload) -> bool:
 
 def _bind_call(
     operator: OpOverload, args: Sequence[Any], kwargs: dict[str, Any], results: list[Any]
-) -> list[Callable[[], object]]:
+) -> list[Call]:
     """Return calls that write the operator's results into `results`."""
     if operator._schema.is_mutable:
         return [functools.partial(operator._op, *args, **kwargs)]
@@ -225,23 +250,15 @@ def _is_narrow_softmax(operator: OpOverload, args: Sequence[Any]) -> bool:
 
     The kernel for columns then adds in the same order. It rounds differently in an incomplete vector.
     """
-    lane_count = {"AVX512": 16, "AVX2": 8}.get(torch.backends.cpu.get_cpu_capability(), 0)
-    if operator not in (aten._log_softmax.default, aten._log_softmax_backward_data.default):
-        return False
-    matrix, dimension = args[0], args[-2]
     return (
         IS_TESTED_VERSION
         and torch.get_num_threads() == 1
-        and (matrix.dtype, matrix.ndim) == (torch.float32, 2)
-        and dimension in (1, -1)
-        and matrix.shape[1] < lane_count
-        and matrix.shape[0] % lane_count == 0
+        and has_narrow_rows(operator, args)
+        and len(args[0]) % get_lane_count() == 0
     )
 
 
-def _bind_transposed_softmax(
-    operator: OpOverload, args: Sequence[Any], result: torch.Tensor
-) -> list[Callable[[], object]]:
+def _bind_transposed_softmax(operator: OpOverload, args: Sequence[Any], result: torch.Tensor) -> list[Call]:
     *matrices, _, last_argument = args
     *transposed, transposed_result = (torch.empty(result.shape[::-1]) for _ in range(len(matrices) + 1))
     return [

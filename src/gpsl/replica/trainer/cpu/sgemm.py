@@ -26,6 +26,11 @@ def load_native_sgemm() -> bool:
     return True
 
 
+def get_active_library() -> ctypes.CDLL | None:
+    """Return the library if it computes PyTorch's products at present."""
+    return _library if _library and ctypes.c_int.in_dll(_library, "vector_bits").value else None
+
+
 def set_thread_count(thread_count: int) -> None:
     """Set PyTorch's thread count. The native sgemm has one thread, so more threads disable it."""
     importlib.import_module("torch").set_num_threads(thread_count)
