@@ -58,6 +58,8 @@ def test_memory_grows_by_less_than_100_bytes_a_step(tmp_path, monkeypatch):
     monkeypatch.setattr(span_statistics, "_CHUNK_ROWS", 2**12)
     monkeypatch.setattr(absence_statistics, "_CHUNK_SLOTS", 2**12)
     monkeypatch.setattr("gpsl.ledger.chain.PAGE_LINKS", 64)
+    # pathlib interns file names. A resize of the interpreter's table of interned strings allocates 7.7 MB.
+    monkeypatch.setattr("sys.intern", str)
     peak_bytes = []
     for step_count in (1024, 4096):
         run = RecordedRun(
