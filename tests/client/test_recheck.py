@@ -39,7 +39,7 @@ def upload_epoch(worker, epoch=0, previous=None):
 
 
 def list_changed_ranges(worker, allocation, first_rank=0, is_new_session=True):
-    stored = StoredRanks(allocation, [(first_rank, allocation.sample_count)])
+    stored = StoredRanks(allocation, [(first_rank, allocation.sample_count)], first_rank)
     reports = filter(None, worker.find_changed_rows([stored], is_new_session))
     return [bounds for report in reports for bounds in report.ranges]
 
@@ -59,6 +59,13 @@ def test_changed_sample_is_reported_until_its_rows_are_invalidated(tmp_path, nam
     worker.handle_invalidation(RowsInvalidated(0, [(40, 48)]))
     upload_ranks(worker, allocation, range(40, 48))
     assert list_changed_ranges(worker, allocation) == []
+
+
+def test_changed_sample_is_reported_although_the_leader_does_not_hold_its_row(tmp_path):
+    allocation, indices = upload_epoch(start_uploader(tmp_path, dataset := ChangingSamples()))
+    dataset.numbers[indices[3]], dataset.numbers[indices[42]] = 776, 777
+    reports = start_uploader(tmp_path, dataset).find_changed_rows([StoredRanks(allocation, [], 42)], True)
+    assert [report.ranges for report in reports if report] == [[(40, 48)]]
 
 
 def test_restored_sample_is_reported(tmp_path):
@@ -95,7 +102,7 @@ def test_rechecks_without_time_take_turns_over_all_chunks_and_epochs(tmp_path, m
     monkeypatch.setattr(recheck, "TIME_FRACTION", 0.0)
     worker = start_uploader(tmp_path, dataset := ChangingSamples())
     first, _ = upload_epoch(worker)
-    stored = [StoredRanks(a, [(0, SAMPLE_COUNT)]) for a in (first, upload_epoch(worker, 1, first)[0])]
+    stored = [StoredRanks(a, [(0, SAMPLE_COUNT)], 0) for a in (first, upload_epoch(worker, 1, first)[0])]
     dataset.numbers[list_indices(worker)[-1]], dataset.load_count = 777, 0
     assert not any(worker.find_changed_rows(stored, False)) and not dataset.load_count  # They are new.
     reported_epochs = []

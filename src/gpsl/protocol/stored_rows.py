@@ -15,11 +15,13 @@ _Count = Annotated[int, Meta(ge=0, lt=2**32)]
 
 
 class StoredRanks(msgspec.Struct, frozen=True, array_like=True):
-    """The uncommitted rows of one epoch that the replicas hold."""
+    """The uncommitted rows of one epoch that a replica may hold."""
 
     allocation: Allocation
     ranges: list[tuple[int, int]]
-    """Start and stop ranks, ascending."""
+    """Start and stop ranks of those that the leader holds, ascending."""
+    first_rank: int
+    """A follower may hold any uploaded row from this rank on, and supply it later."""
 
 
 class RowProgress(Message, tag="RowProgress"):

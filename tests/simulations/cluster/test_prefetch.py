@@ -7,6 +7,7 @@ import pytest
 
 from gpsl.cli.status import format_status
 from gpsl.ledger import commands
+from gpsl.protocol import operator_messages as api
 from gpsl.replica.metrics import StatusCollector
 from gpsl.sampling import build_sample_order
 from gpsl.settings import ClusterSettings, RunSettings, TrainingSettings
@@ -81,6 +82,31 @@ def assert_sample_withdrawn(simulation):
 
 def test_restarted_client_withdraws_a_deleted_sample_for_all_replicas():
     assert_sample_withdrawn(run_with_restart_after_deletion())
+
+
+@pytest.mark.parametrize("failover_count", [1, 2])
+def test_leader_elected_during_a_pause_asks_for_a_recheck(failover_count):
+    """The second leader after the upload may hold no row yet."""
+
+    def pause_run(injector):
+        injector._simulation._handle_status = lambda _: None  # It would resume the run.
+        injector._simulation.operator.submit_request(api.PauseRun(0))
+
+    def resume_run(injector):
+        assert injector._simulation.coverage["entries: InvalidateRows"]
+        injector._simulation.operator.submit_request(api.ResumeRun())
+
+    failovers = [(10.0 + 6 * index, isolate_leader) for index in range(failover_count)]
+    assert_sample_withdrawn(
+        run_while_one_client_is_off(
+            (8.0, pause_run),
+            *failovers,
+            (22.0, delete_sample),
+            (22.1, restart_client),
+            (40.0, resume_run),
+            off_period_s=41.0,
+        )
+    )
 
 
 @pytest.mark.slow

@@ -135,10 +135,11 @@ class HashWorker:
         for stored in stored_ranks:
             yield
             epoch, order = stored.allocation.epoch, self._get_order(replace(stored.allocation, head_count=0))
+            ranks = {rank for bounds in stored.ranges for rank in range(*bounds)}
+            ranks.update(r for r in range(stored.first_rank, len(order)) if (epoch, r) in self._uploads)
             if ranges := [
                 (rank, rank + 1)
-                for start, stop in stored.ranges
-                for rank in range(start, stop)
+                for rank in sorted(ranks)
                 if self._uploads.get((epoch, rank)) != {order[rank] not in self._client.unreadable_indices}
             ]:
                 yield RowsChanged(epoch, ranges)

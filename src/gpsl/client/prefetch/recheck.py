@@ -1,7 +1,8 @@
 """Finds the uploaded rows whose samples have since been deleted, replaced, restored or relabelled.
 
 Rules:
-- The leader names the rows that it holds. A chunk with no known state, or with two, counts as changed.
+- A recheck covers the rows that the leader holds, and every other uploaded and uncommitted row, of which a
+  follower may have a copy. A chunk with no known state, or with two, counts as changed.
 - A recheck takes at most `TIME_FRACTION` of the interval between two, and begins with the chunks that
   have been unchecked for longest. It skips those that this session has computed since the previous recheck.
 - An outage changes nothing: the stored rows stay valid, and the next recheck tries again.
@@ -98,11 +99,16 @@ class Rechecker:
     def _check_epoch(self, stored: StoredRanks) -> Generator[None, None, list[tuple[int, int]]]:
         """Return the rank ranges of the changed chunks among those that the remaining time allows."""
         epochs, allocation, round_index = self._epochs, stored.allocation, self._round_index
-        size = get_chunk_size(epochs.open_allocation(allocation).loader)
         chunks = self._chunks.setdefault(allocation.epoch, {})
+        if not (stored.ranges or (chunks and stored.first_rank < allocation.sample_count)):
+            return []
+        size = get_chunk_size(epochs.open_allocation(allocation).loader)
         first_ranks = {
             rank for start, stop in stored.ranges for rank in range(start - start % size, stop, size)
         }
+        first_ranks.update(
+            chunks.keys() & range(stored.first_rank - stored.first_rank % size, allocation.sample_count, size)
+        )
         rounds = {rank: chunks[rank].round_index if rank in chunks else 0 for rank in first_ranks}
         pending = sorted(
             ((index, rank) for rank, index in rounds.items() if index < round_index), reverse=True

@@ -14,6 +14,7 @@ from gpsl.protocol.stored_rows import (
     get_recheck_interval_s,
 )
 from gpsl.replica.coordinator.prefetch.prefetcher import Prefetcher
+from gpsl.replica.coordinator.prefetch.streams import get_first_rank
 from gpsl.replica.coordinator.proposer import Proposer
 from gpsl.replica.coordinator.step.row_changes import Leader, RowChanges
 
@@ -40,9 +41,13 @@ class Rechecks:
             return
         positions = run.get_passed_positions(client)
         stored_ranks = [
-            StoredRanks(allocation, ranges)
+            StoredRanks(
+                allocation,
+                self._prefetcher.list_stored_ranges(client, allocation),
+                get_first_rank(run, client, allocation),
+            )
             for allocation in (positions and positions.allocation, *run.list_future_allocations(client))
-            if allocation and (ranges := self._prefetcher.list_stored_ranges(client, allocation))
+            if allocation and self._prefetcher.is_active and not run.is_finished
         ]
         epoch, dropped_positions = run.epoch.index if run.epoch else 0, run.dropped_positions.get(client, [])
         self._leader.sessions.send_request(
