@@ -52,10 +52,10 @@ def find_best_step(losses, kept_steps, partial_steps=(), departure_steps=()):
 
 
 def select_best_step(evaluations, kept_steps, metric="loss"):
-    run = mock.Mock(checkpoints=[mock.Mock(step=step) for step in kept_steps])
+    run = mock.Mock(checkpoints=[mock.Mock(step=step) for step in kept_steps], is_deleted=False)
     run.settings.training.keep_checkpoints = len(kept_steps)
     with (
-        mock.patch.object(export, "call_leader", return_value=mock.Mock(runs=[run])),
+        mock.patch.object(export, "call_leader", return_value=mock.Mock(runs=[run], queued_runs=[])),
         mock.patch.object(export, "fetch_evaluations", return_value=evaluations),
     ):
         return export._find_best_step(None, "", metric)[1]

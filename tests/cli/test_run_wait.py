@@ -41,6 +41,7 @@ def wait_for_past_run(is_interrupted):
         None,
         is_interrupted=is_interrupted,
         epoch_losses=[LOSS],
+        step_count=9,
     )
     _wait_for_run(build_operator([build_status("02")] * 2, [api.RunList([run])]), "01", None)
 

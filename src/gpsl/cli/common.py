@@ -17,7 +17,7 @@ if TYPE_CHECKING:
     from gpsl.consensus.replica_set import ReplicaSet
     from gpsl.deployment.operator import Operator
     from gpsl.ledger.state import PastRun
-    from gpsl.protocol.operator_messages import OperatorReply, OperatorRequest
+    from gpsl.protocol.operator_messages import OperatorReply, OperatorRequest, RunList
 
 R = TypeVar("R", bound="OperatorReply")
 
@@ -31,6 +31,9 @@ TimeoutOption = Annotated[
 ]
 OverridesOption = Annotated[
     list[str] | None, typer.Option("--set", metavar="SECTION.KEY=VALUE", help="Override a setting.")
+]
+RunOption = Annotated[
+    str, typer.Option("--run", metavar="ID", help="A run's name, id or id prefix. Default: the last.")
 ]
 JsonOption = Annotated[bool, typer.Option("--json", help="Print JSON.")]
 
@@ -100,7 +103,7 @@ def format_run_label(run_id: str, name: str | None) -> str:
 
 
 def select_run(runs: "list[PastRun]", prefix: str) -> "PastRun":
-    """Return the last run named `prefix`, or else the only one whose id starts with it."""
+    """Return the last run named `prefix`, or else the only one whose id starts with it. "" is the last."""
     if named_runs := [run for run in runs if run.settings.name == prefix]:
         return named_runs[-1]
     if not runs:
@@ -108,5 +111,16 @@ def select_run(runs: "list[PastRun]", prefix: str) -> "PastRun":
     matches = [run for run in runs if run.run_id.hex().startswith(prefix.lower())] if prefix else runs[-1:]
     if len(matches) != 1:
         run_ids = ", ".join(format_run_label(run.run_id.hex(), run.settings.name) for run in runs)
-        raise GpslError(f"--run {prefix} matches {len(matches)} runs; the runs are, oldest first: {run_ids}")
+        raise GpslError(f"{prefix!r} matches {len(matches)} runs; the runs are, oldest first: {run_ids}")
     return matches[0]
+
+
+def select_started_run(run_list: "RunList", prefix: str, allows_deleted: bool = False) -> "PastRun":
+    """Like `select_run`, but a queued run is an error, and so is a deleted one unless `allows_deleted`."""
+    run = select_run([*run_list.runs, *run_list.queued_runs] if prefix else run_list.runs, prefix)
+    label = format_run_label(run.run_id.hex(), run.settings.name)
+    if run in run_list.queued_runs:
+        raise GpslError(f"run {label} is still queued; see `gpsl run list`")
+    if run.is_deleted and not allows_deleted:
+        raise GpslError(f"run {label} was deleted; `gpsl run list` shows the others")
+    return run

@@ -9,12 +9,13 @@ import typer
 from gpsl.cli.common import (
     DEFAULT_TIMEOUT_S,
     OperatorBundleOption,
+    RunOption,
     TimeoutOption,
     call_leader,
     load_operator,
     print_lines,
     resolve_output_file,
-    select_run,
+    select_started_run,
 )
 from gpsl.cli.metrics import fetch_evaluations
 from gpsl.cli.run_package import fetch_signed_archive, install_temporarily
@@ -35,9 +36,7 @@ def run_export(
         str | None,
         typer.Option("--best", metavar="METRIC[:min|:max]", help="The checkpoint with the best validation."),
     ] = None,
-    run_prefix: Annotated[
-        str, typer.Option("--run", metavar="ID", help="A run's name, id or id prefix. Default: the last.")
-    ] = "",
+    run_prefix: RunOption = "",
     is_prefixed: Annotated[
         bool, typer.Option("--prefixed", help="Use the keys `client.*` and `server.*`; needs no Task.")
     ] = False,
@@ -112,7 +111,7 @@ async def fetch_state(
     from gpsl.deployment.operator import RequestFailedError
     from gpsl.protocol import operator_messages as api
 
-    run = select_run((await operator.call_leader(api.ListRuns(), api.RunList)).runs, run_prefix)
+    run = select_started_run(await operator.call_leader(api.ListRuns(), api.RunList), run_prefix)
     checkpoint = _select_checkpoint(run, step)
     if step is None:
         with contextlib.suppress(RequestFailedError):  # It is a past run, or the leader's copy is corrupt.
@@ -133,7 +132,7 @@ def _find_best_step(operator: "Operator", run_prefix: str, metric: str) -> tuple
     from gpsl.protocol import operator_messages as api
 
     goal = MetricGoal.parse(metric)
-    run = select_run(call_leader(operator, api.ListRuns(), api.RunList).runs, run_prefix)
+    run = select_started_run(call_leader(operator, api.ListRuns(), api.RunList), run_prefix)
     kept_steps = {checkpoint.step for checkpoint in run.checkpoints}
     evaluations = {e.step: e for e in fetch_evaluations(operator, run.run_id, is_single_code=True)}
     candidates = [e for _, e in sorted(evaluations.items()) if goal.get_score(e) is not None]

@@ -10,12 +10,14 @@ from gpsl.cli.common import (
     DEFAULT_TIMEOUT_S,
     JsonOption,
     OperatorBundleOption,
+    RunOption,
     TimeoutOption,
     call_leader,
     format_table,
     load_operator,
     print_json,
     print_lines,
+    select_started_run,
 )
 from gpsl.errors import GpslError
 
@@ -33,6 +35,7 @@ def show_metrics(
     client_name: Annotated[
         str | None, typer.Option("--client", metavar="NAME", help="Show one client's history. JSON has all.")
     ] = None,
+    run_prefix: RunOption = "",
     is_json: JsonOption = False,
     timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S,
 ) -> None:
@@ -40,13 +43,14 @@ def show_metrics(
     from gpsl.protocol import operator_messages as api
 
     operator = load_operator(bundle, timeout_s)
-    runs = call_leader(operator, api.ListRuns(), api.RunList).runs
-    if (evaluation := runs[-1].evaluation if runs else None) is None:
+    run_list = call_leader(operator, api.ListRuns(), api.RunList)
+    run = select_started_run(run_list, run_prefix, allows_deleted=True) if run_list.runs else None
+    if run is None or (evaluation := run.evaluation) is None:
         raise GpslError(
             "there is no validation result yet; a Task with load_validation_dataset is evaluated "
             "at checkpoints and at the end of the run"
         )
-    run_id, clients = runs[-1].run_id, fetch_clients(operator)
+    run_id, clients = run.run_id, fetch_clients(operator)
     names = [client.name for client in clients.values()]
     if has_history or client_name:
         client = names.index(require_client(clients, client_name).name) if client_name else None

@@ -13,13 +13,15 @@ from gpsl.cli.common import (
     DEFAULT_TIMEOUT_S,
     OperatorBundleOption,
     OverridesOption,
+    RunOption,
     TimeoutOption,
     call_leader,
     load_operator,
     print_lines,
+    select_run,
 )
 from gpsl.cli.metrics import show_metrics
-from gpsl.cli.run_list import list_runs
+from gpsl.cli.run_list import delete_run, list_runs
 from gpsl.cli.run_package import install_temporarily, measure_row, pack_task, sign_task, write_task_files
 from gpsl.cli.status import (
     describe_loss,
@@ -35,6 +37,7 @@ from gpsl.source_code import CODE_MISMATCH, SERVER_VALUE_CHANGE
 if TYPE_CHECKING:
     from gpsl.deployment.bundle import Bundle
     from gpsl.deployment.operator import Operator
+    from gpsl.ledger.state import PastRun
     from gpsl.protocol.operator_messages import LeaderStatus
     from gpsl.settings import RunSettings
 
@@ -61,6 +64,9 @@ def start_run(
     name: Annotated[
         str | None, typer.Option(help="A unique name, which selects the run like its id.")
     ] = None,
+    is_queued: Annotated[
+        bool, typer.Option("--queue", help="Start once the earlier runs and their evaluations have ended.")
+    ] = False,
     initial_weights: Annotated[
         Path | None, typer.Option(metavar="FILE", help="A safetensors file with the weights of both halves.")
     ] = None,
@@ -101,16 +107,19 @@ def start_run(
             settings = sign_task(
                 settings, archive, measure_row(settings, example_data) if example_data else None, bundle
             )
-    _wait_for_final_evaluation(operator)
+    if not is_queued:
+        _wait_for_final_evaluation(operator)
     run_id = os.urandom(16)
     content = None if weights is None else memoryview(weights)
     request = api.StartRun(run_id, settings, content, pause_step, (bundle / RUN_MARKER_FILE_NAME).exists())
-    request.archive = memoryview(archive) if archive else None
+    request.archive, request.is_queued = memoryview(archive) if archive else None, is_queued
     call_leader(operator, request, api.Done)
     with contextlib.suppress(OSError):  # Without the file, the clients refuse a repeated sample order.
         (bundle / RUN_MARKER_FILE_NAME).touch(0o600)
-    print_lines(f"Started run {run_id.hex()}.")
-    for run in call_leader(operator, api.ListRuns(), api.RunList).runs:
+    run_list = call_leader(operator, api.ListRuns(), api.RunList)
+    is_waiting = any(run.run_id == run_id for run in run_list.queued_runs)
+    print_lines(f"{'Queued' if is_waiting else 'Started'} run {run_id.hex()}.")
+    for run in (*run_list.runs, *run_list.queued_runs):
         if run.run_id == run_id:
             print_lines(_format_order_seed(run.settings.training.get_order_seed()))
             _report_outdated_clients(operator, run.settings.client_version)
@@ -122,16 +131,24 @@ def start_run(
 def wait_for_run(
     bundle: OperatorBundleOption,
     step: Annotated[int | None, typer.Option(min=0, help="Wait only until this step has committed.")] = None,
+    run_prefix: RunOption = "",
     timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S,
 ) -> None:
-    """Wait until the run has finished and is evaluated. Exit with 1 if it fails or is stopped."""
+    """Wait until the run has finished and is evaluated. Exit with 1 if it fails or is stopped.
+
+    Without --run and --step, it waits for the whole queue.
+    """
     from gpsl.protocol import operator_messages as api
 
     operator = load_operator(bundle, timeout_s)
-    run = call_leader(operator, api.GetStatus(), api.ReplicaStatus).run
-    if run is None:
+    status = call_leader(operator, api.GetStatus(), api.ReplicaStatus)
+    if status.run is None:
         raise GpslError("the cluster has no run; `gpsl run start` starts one")
-    _wait_for_run(operator, run.run_id, step)
+    run_id = status.queued_run_ids[-1] if status.queued_run_ids and step is None else status.run.run_id
+    if run_prefix:
+        run_list = call_leader(operator, api.ListRuns(), api.RunList)
+        run_id = select_run([*run_list.runs, *run_list.queued_runs], run_prefix).run_id.hex()
+    _wait_for_run(operator, run_id, step)
 
 
 @app.command("pause")
@@ -252,6 +269,7 @@ def renew_signature(
 
 
 app.command("list")(list_runs)
+app.command("delete")(delete_run)
 app.command("metrics")(show_metrics)
 app.command("files")(write_task_files)
 
@@ -355,19 +373,17 @@ def _wait_for_final_evaluation(operator: "Operator") -> None:
         time.sleep(POLL_INTERVAL_S)
 
 
-def _report_past_run(operator: "Operator", run_id: str, step: int | None) -> None:
+def _report_past_run(runs: "list[PastRun]", run_id: str, step: int | None) -> None:
     """Raise `GpslError` if the run, or its successor after a failed trial, was stopped before `step`."""
-    from gpsl.protocol import operator_messages as api
-
-    runs = call_leader(operator, api.ListRuns(), api.RunList).runs
     later_runs = itertools.dropwhile(lambda run: run.run_id.hex() != run_id, runs)
     if (run := next((run for run in later_runs if not run.abandonment), None)) is None:
         raise GpslError(f"the cluster no longer has run {run_id}")
-    step_count = run.checkpoints[-1].step if run.checkpoints else 0
-    if run.is_interrupted and (step is None or step_count < step):
-        raise GpslError(f"the run was stopped after step {step_count}")
+    if run.is_interrupted and (step is None or run.step_count < step):
+        raise GpslError(f"the run was stopped after step {run.step_count}")
+    if run.evaluation and run.evaluation.error:
+        print_lines(f"The final evaluation failed: {run.evaluation.error}", to_stderr=True)
     print_lines(
-        f"Run {run.run_id.hex()} ended after step {step_count:,}, and another run has started.",
+        f"Run {run.run_id.hex()} ended after step {run.step_count:,}, and another run has started.",
         *format_epoch_losses(run.epoch_losses),
     )
 
@@ -396,20 +412,21 @@ def _wait_for_run(operator: "Operator", run_id: str, step: int | None) -> None:
                 print_lines(f"{run.predecessor}; waiting for run {run.run_id}, which replaces it")
                 print_lines(_format_order_seed(run.sample_order_seed))
                 run_id = run.run_id
-            if run.run_id != run_id:
-                _report_past_run(operator, run_id, step)
+            if not (is_current := run.run_id == run_id) and run_id not in status.queued_run_ids:
+                _report_past_run(call_leader(operator, api.ListRuns(), api.RunList).runs, run_id, step)
                 return
-            if step is not None and run.committed_steps >= step:
+            if is_current and step is not None and run.committed_steps >= step:
                 break
-            if run.phase == "stopped":
+            if is_current and run.phase == "stopped":
                 raise GpslError(f"the run was stopped after step {run.committed_steps}")
-            if run.error:
-                raise GpslError(f"the run is paused after step {run.committed_steps}: {run.error}")
+            if run.error and not run.is_stopped:
+                subject = "the run" if is_current else f"run {run.run_id}, which precedes it in the queue,"
+                raise GpslError(f"{subject} is paused after step {run.committed_steps}: {run.error}")
             if not (refusal := leader and _describe_blocking_refusal(run.committed_steps, leader)):
                 unblocked_at = time.monotonic()
             elif time.monotonic() >= unblocked_at + operator.timeout_s:
                 raise GpslError(refusal)
-            if run.phase == "finished" and leader and not leader.is_evaluating:
+            if is_current and run.phase == "finished" and leader and not leader.is_evaluating:
                 if run.evaluation and run.evaluation.error:
                     print_lines(f"The final evaluation failed: {run.evaluation.error}", to_stderr=True)
                 break

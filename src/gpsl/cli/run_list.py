@@ -1,6 +1,8 @@
-"""`gpsl run list`: one row for each run of a cluster."""
+"""`gpsl run list` and `gpsl run delete`."""
 
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Annotated
+
+import typer
 
 from gpsl.cli.common import (
     DEFAULT_TIMEOUT_S,
@@ -8,28 +10,41 @@ from gpsl.cli.common import (
     OperatorBundleOption,
     TimeoutOption,
     call_leader,
+    format_run_label,
     format_table,
     load_operator,
     print_json,
     print_lines,
+    select_run,
 )
+from gpsl.errors import ConfigurationError
 
 if TYPE_CHECKING:
     from gpsl.ledger.state import PastRun
-    from gpsl.protocol.operator_messages import RunPhase
 
 
 def list_runs(
-    bundle: OperatorBundleOption, is_json: JsonOption = False, timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S
+    bundle: OperatorBundleOption,
+    includes_deleted: Annotated[bool, typer.Option("--all", help="Also list the deleted runs.")] = False,
+    is_json: JsonOption = False,
+    timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S,
 ) -> None:
-    """List the cluster's runs, oldest first."""
+    """List the cluster's runs, oldest first, and then the queue."""
     from gpsl.protocol import operator_messages as api
 
     operator = load_operator(bundle, timeout_s)
-    runs = call_leader(operator, api.ListRuns(), api.RunList).runs
-    current = call_leader(operator, api.GetStatus(), api.ReplicaStatus).run
-    phases = {current.run_id: current.phase} if current else {}
-    rows = [_describe_run(run, phases.get(run.run_id.hex())) for run in runs]
+    while True:  # A queued run may start between the two requests.
+        run_list = call_leader(operator, api.ListRuns(), api.RunList)
+        current = call_leader(operator, api.GetStatus(), api.ReplicaStatus).run
+        if not (current and run_list.runs) or current.run_id == run_list.runs[-1].run_id.hex():
+            break
+    phases: dict[str, str] = {run.run_id.hex(): "queued" for run in run_list.queued_runs}
+    phases |= {current.run_id: current.phase} if current else {}
+    rows = [
+        _describe_run(run, phases.get(run.run_id.hex()))
+        for run in (*run_list.runs, *run_list.queued_runs)
+        if includes_deleted or not run.is_deleted
+    ]
     if is_json:
         print_json(rows)
     else:
@@ -37,13 +52,34 @@ def list_runs(
         print_lines(*format_table([["NAME", "ID", "PHASE", "STEPS", "TASK"], *cells]))
 
 
-def _describe_run(run: "PastRun", phase: "RunPhase | None") -> dict[str, object]:
-    """`phase` is None for every run but the current one."""
+def delete_run(
+    run_prefix: Annotated[str, typer.Argument(metavar="RUN", help="A run's name, id or id prefix.")],
+    bundle: OperatorBundleOption,
+    timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S,
+) -> None:
+    """Remove a queued run, or delete an ended run's model states and Task package. Its ledger stays."""
+    from gpsl.protocol import operator_messages as api
+
+    if not run_prefix:
+        raise ConfigurationError("RUN is empty; pass a name or an id from `gpsl run list`")
+    operator = load_operator(bundle, timeout_s)
+    run_list = call_leader(operator, api.ListRuns(), api.RunList)
+    run = select_run([*run_list.runs, *run_list.queued_runs], run_prefix)
+    call_leader(operator, api.DeleteRun(run.run_id, run in run_list.queued_runs), api.Done)
+    label = format_run_label(run.run_id.hex(), run.settings.name)
+    if run in run_list.queued_runs:
+        print_lines(f"Removed run {label} from the queue.")
+    else:
+        print_lines(f"Deleted the model states of run {label}. Its audit and its metrics remain.")
+
+
+def _describe_run(run: "PastRun", phase: str | None) -> dict[str, object]:
+    """`phase` is None for a run that precedes the current one."""
     past_phase = "abandoned" if run.abandonment else "stopped" if run.is_interrupted else "finished"
     return {
         "name": run.settings.name,
         "run_id": run.run_id.hex(),
-        "phase": phase or past_phase,
-        "committed_steps": run.checkpoints[-1].step if run.checkpoints else 0,
+        "phase": "deleted" if run.is_deleted else phase or past_phase,
+        "committed_steps": run.step_count,
         "task": run.settings.training.task,
     }

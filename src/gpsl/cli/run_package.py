@@ -12,11 +12,12 @@ import typer
 from gpsl.cli.common import (
     DEFAULT_TIMEOUT_S,
     OperatorBundleOption,
+    RunOption,
     TimeoutOption,
     call_leader,
     load_operator,
     print_lines,
-    select_run,
+    select_started_run,
 )
 from gpsl.errors import ConfigurationError, GpslError
 
@@ -28,9 +29,7 @@ if TYPE_CHECKING:
 def write_task_files(
     output_dir: Annotated[Path, typer.Option(metavar="DIR", help="A directory that does not exist yet.")],
     bundle: OperatorBundleOption,
-    run_prefix: Annotated[
-        str, typer.Option("--run", metavar="ID", help="A run's name, id or id prefix. Default: the last.")
-    ] = "",
+    run_prefix: RunOption = "",
     timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S,
 ) -> None:
     """Write the files of a run's Task package. None of its code runs."""
@@ -38,7 +37,7 @@ def write_task_files(
     from gpsl.protocol import operator_messages as api
 
     operator = load_operator(bundle, timeout_s)
-    run = select_run(call_leader(operator, api.ListRuns(), api.RunList).runs, run_prefix)
+    run = select_started_run(call_leader(operator, api.ListRuns(), api.RunList), run_prefix)
     if run.settings.package is None:
         raise GpslError(f"run {run.run_id.hex()} was started without --task-dir")
     write_archive_files(_fetch_archive(operator, run.settings.package), output_dir)

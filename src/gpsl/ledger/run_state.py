@@ -46,6 +46,8 @@ class RunState(msgspec.Struct):
     is_stopped: bool = False
     is_interrupted: bool = False
     """Whether it was stopped before it had finished."""
+    is_deleted: bool = False
+    """Whether its states are released. The next run's start releases its other blobs."""
     predecessor: commands.AbandonedRun | None = None
     initialization: commands.InitializeRun | None = None
     epoch: Epoch | None = None

@@ -3,7 +3,7 @@
 import copy
 import hashlib
 import unicodedata
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from datetime import UTC, datetime, timedelta
 from typing import Any, Self
 
@@ -44,6 +44,10 @@ class PastRun(msgspec.Struct, frozen=True):
     abandonment: commands.AbandonedRun | None = None
     is_interrupted: bool = False
     epoch_losses: list[EpochLoss] = []
+    step_count: int = 0
+    other_blobs: tuple[bytes, ...] = ()
+    """Its references beside those of `checkpoints`."""
+    is_deleted: bool = False
 
 
 class ClusterState(msgspec.Struct):
@@ -57,6 +61,10 @@ class ClusterState(msgspec.Struct):
     request_ids: list[bytes] = []
     """Of the latest operator requests that have taken effect."""
     revocations: list[commands.Revocation] = []
+    queued_runs: list[commands.StartRun] = []
+    """In the order in which they start."""
+    cancelled_run_ids: list[bytes] = []
+    """Of the latest runs that were deleted from the queue. A repeated request must not queue one again."""
 
     def apply_command(self, command: commands.Command, payload: bytes) -> Effects:
         if isinstance(command, commands.RequestedCommand) and command.request_id:
@@ -77,6 +85,10 @@ class ClusterState(msgspec.Struct):
                 self._revoke_serials(command.client, self.clients[command.client].serials, payload)
             case commands.StartRun():
                 return self._start_run(command)
+            case commands.QueueRun():
+                self.queued_runs.append(command.start)
+            case commands.DeleteRun():
+                return Effects(tuple(self._delete_run(command.run_id)))
             case _:
                 assert self.run
                 return apply_run_command(self.run, command, payload)
@@ -119,6 +131,7 @@ class ClusterState(msgspec.Struct):
     def _start_run(self, command: commands.StartRun) -> Effects:
         """The previous run's last blobs keep their references, so that it can still be exported."""
         previous, predecessor = self.run, command.predecessor
+        self.queued_runs = [start for start in self.queued_runs if start.run_id != command.run_id]
         self.run = run = RunState(
             command.run_id,
             command.settings,
@@ -134,22 +147,56 @@ class ClusterState(msgspec.Struct):
         if predecessor is None:
             # Earlier releases counted a run that had lost its pool as finished.
             assert previous.is_finished or previous.get_remaining_samples() == 0
-            self.past_runs.append(summarize_run(previous))
-            if previous.publication and not previous.initialization:
-                return Effects((previous.publication.weights_digest,))
-            has_initial_blobs = previous.initialization and previous.initialization.pipeline.may_abandon_run
-            return Effects(previous.list_initial_blobs() if has_initial_blobs else ())
+            return Effects(tuple(self._retire_run(previous)))
         assert (
             previous.initialization
             and previous.initialization.pipeline.may_abandon_run
             and not previous.is_finished
         )
-        self.past_runs.append(msgspec.structs.replace(summarize_run(previous), abandonment=predecessor.run))
+        own_blobs = tuple(previous.weights_digests)  # The successor inherits the package's reference.
+        self.past_runs.append(
+            msgspec.structs.replace(
+                summarize_run(previous), abandonment=predecessor.run, other_blobs=own_blobs
+            )
+        )
         run.predecessor, run.max_sample_counts = predecessor.run, dict(predecessor.max_sample_counts)
         run.learning_rate_factor = predecessor.learning_rate_factor
         for inherited_command in predecessor.membership:
             apply_run_command(run, inherited_command, b"")
         return Effects()
+
+    def _retire_run(self, run: RunState) -> Iterator[bytes]:
+        """Append the ended `run` to `past_runs`, and yield the blobs that it no longer needs."""
+        blobs = (*run.weights_digests, *_list_package_blobs(run.settings))
+        if run.initialization is None:
+            blobs += run.list_initial_blobs()
+            yield from [run.publication.weights_digest] if run.publication else []
+        elif run.initialization.pipeline.may_abandon_run:
+            yield from run.list_initial_blobs()
+        if run.is_deleted:
+            yield from blobs
+        self.past_runs.append(
+            msgspec.structs.replace(summarize_run(run), other_blobs=() if run.is_deleted else blobs)
+        )
+
+    def _delete_run(self, run_id: bytes) -> Iterator[bytes]:
+        """Yield the released blobs. A successor's deletion includes the abandoned run, for their package."""
+        if start := next((start for start in self.queued_runs if start.run_id == run_id), None):
+            self.queued_runs.remove(start)
+            self.cancelled_run_ids = [*self.cancelled_run_ids, run_id][-MAX_REQUEST_IDS:]
+            yield from filter(None, [start.initial_weights_digest, *_list_package_blobs(start.settings)])
+            return
+        if self.run and self.run.run_id == run_id:
+            assert self.run.is_finished
+            yield from (checkpoint.state_digest for checkpoint in summarize_run(self.run).checkpoints)
+            self.run.is_deleted, self.run.is_stopped, self.run.checkpoints = True, True, []
+        run_ids = [*(past.run_id for past in self.past_runs), self.run.run_id if self.run else b""]
+        for index, past in enumerate(self.past_runs):
+            if past.run_id == run_id or (past.abandonment and run_ids[index + 1] == run_id):
+                yield from (*(checkpoint.state_digest for checkpoint in past.checkpoints), *past.other_blobs)
+                self.past_runs[index] = msgspec.structs.replace(
+                    past, checkpoints=[], other_blobs=(), is_deleted=True
+                )
 
     def _revoke_serials(self, client: int, serials: list[int], payload: bytes) -> None:
         entry, digest = self.clients[client], hashlib.sha256(payload).digest()[:8]
@@ -210,7 +257,7 @@ def fold_client_name(name: str) -> str:
 def summarize_run(run: RunState) -> PastRun:
     """Return the run with every state that can be exported: its checkpoints and its last commit."""
     checkpoints = list(run.checkpoints)
-    if run.initialization and run.latest_checkpoint not in checkpoints:
+    if run.initialization and not run.is_deleted and run.latest_checkpoint not in checkpoints:
         checkpoints.append(run.latest_checkpoint)
     return PastRun(
         run.run_id,
@@ -221,7 +268,13 @@ def summarize_run(run: RunState) -> PastRun:
         None,
         run.is_interrupted,
         run.get_epoch_losses(),
+        run.step_count,
+        is_deleted=run.is_deleted,
     )
+
+
+def _list_package_blobs(settings: RunSettings) -> tuple[bytes, ...]:
+    return (settings.package.digest,) if settings.package else ()
 
 
 def _encode_array(array: Any) -> tuple[str, bytes]:

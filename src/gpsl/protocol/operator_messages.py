@@ -182,6 +182,7 @@ class ReplicaStatus(Message, tag="ReplicaStatus"):
     """The run has ended, and its last state is to be validated, or may be once the Task is loaded."""
     is_loading_task: bool = False
     """Until that has succeeded or failed, `build` is incomplete."""
+    queued_run_ids: tuple[str, ...] = ()
 
 
 class ClientStatus(msgspec.Struct):
@@ -261,6 +262,16 @@ class StartRun(Message, tag="StartRun"):
     """Whether the operator has started another run before, which the ledger lacks after a restore."""
     archive: memoryview | None = None
     """The content of `settings.package`. It travels ahead of this message, and ends with `ArchiveEnd`."""
+    is_queued: bool = False
+    """Whether the run waits until the earlier runs and their evaluations have ended."""
+
+
+class DeleteRun(Message, tag="DeleteRun"):
+    """Removes a queued run, or deletes the model states and the Task package of an ended one."""
+
+    run_id: bytes
+    is_queued: bool = False
+    """Refuses the request if the run has left the queue, so that a late repetition deletes no model."""
 
 
 class RunRequest(Message, kw_only=True):
@@ -356,7 +367,9 @@ class ClientList(Message, tag="ClientList"):
 
 class RunList(Message, tag="RunList"):
     runs: list[PastRun]
-    """Oldest first, including the current run."""
+    """Oldest first, including the current run and the deleted ones."""
+    queued_runs: list[PastRun] = msgspec.field(default_factory=list)
+    """In the order in which they start."""
 
 
 class LedgerPage(Message, tag="LedgerPage"):
@@ -386,6 +399,7 @@ IdentifiedRequest = RunRequest | RegisterClients | RevokeClient
 """Takes effect at most once for each `request_id`, unless that is empty."""
 ChangeRequest = (
     StartRun
+    | DeleteRun
     | PauseRun
     | ResumeRun
     | ContinueRun

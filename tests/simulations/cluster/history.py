@@ -16,6 +16,7 @@ from gpsl.replica.coordinator.membership.timeouts import get_departure_limit_s
 from gpsl.storage.blobs import BlobError, load_blob
 from tests.simulations.cluster import model
 from tests.simulations.cluster.client_replies import ClientReplies
+from tests.simulations.cluster.queue_checker import QueueChecker
 from tests.simulations.cluster.run_checker import TIMEOUT_REASONS, RunChecker, digest_values, require
 
 
@@ -46,6 +47,7 @@ class History:
     def __init__(self, simulation):
         self.runs = {}
         self.requested_run_count = 0
+        self.queue = QueueChecker(self.runs, simulation.scenario)
         self.roster = {}
         self.added_timeouts_s = {}
         """The waits for permanently failed clients that a raised timeout or a continuation has added.
@@ -149,7 +151,9 @@ class History:
         new_commands = [commands.decode_record(entry.payload).command for entry in entries if entry.payload]
         match request:
             case api.StartRun():
-                is_committed = request.run_id in self.runs
+                is_committed = request.run_id in (*self.runs, *self.queue.starts, *self.queue.deleted_ids)
+            case api.DeleteRun():
+                is_committed = request.run_id in self.queue.deleted_ids
             case api.PauseRun():
                 is_committed = any(
                     isinstance(c, commands.PauseRun) and c.step is not None for c in new_commands
@@ -199,6 +203,7 @@ class History:
             self._request_ids.add(request_id)
         if self._cluster.is_tracing:
             self._cluster.write_trace(f"entry {entry.index}, term {entry.term}:", _describe_command(command))
+        self.queue.check_entry(command, entry)
         match command:
             case commands.RecordRequest() | commands.RecordExpiry():
                 pass

@@ -58,7 +58,9 @@ def collect_weights(message):
         weights, package = (
             part and build_blob([part]) for part in (message.initial_weights, message.archive)
         )
-        return local.StartRunWithBlobs(message.run_id, message.settings, weights=weights, package=package)
+        return local.StartRunWithBlobs(
+            message.run_id, message.settings, is_queued=message.is_queued, weights=weights, package=package
+        )
     return message
 
 

@@ -44,6 +44,8 @@ class Scenario:
     """The content of each run's Task package."""
     client_hours: tuple[str, ...] = ()
     """The `training_hours` of the first clients, in UTC. The simulated clock starts at midnight."""
+    is_queued: bool = False
+    """Whether the operator queues all runs at the start."""
     open_package_store: Callable = lambda client: None
 
     @property

@@ -54,7 +54,8 @@ class Simulation:
             client.start()
         for client in self.clients[self.scenario.initial_client_count :]:
             cluster.scheduler.schedule(cluster.random.uniform(1, 5), self.register_client, client)
-        self._start_next_run()
+        for index in range(len(self.scenario.runs) if self.scenario.is_queued else 1):
+            self._start_run(index)
         cluster.scheduler.schedule(STATUS_INTERVAL, self._request_status)
         cluster.scheduler.run_until(self._are_runs_finished, self.scenario.fault_duration, interval=0.25)
         self.coverage["windows committed before healing"] = self.coverage["entries: CommitWindow"]
@@ -82,11 +83,12 @@ class Simulation:
         self._applications[process.replica_id] = application
         return application
 
-    def _start_next_run(self):
-        index, state = self.history.requested_run_count, self.scenario.initial_state
-        weights = state and model.encode_values(*state)
+    def _start_run(self, index):
+        scenario = self.scenario
+        weights = scenario.initial_state and model.encode_values(*scenario.initial_state)
+        options = {"archive": scenario.archive, "is_queued": scenario.is_queued}
         self.operator.submit_request(
-            api.StartRun(b"run %d" % index, self.scenario.runs[index], weights, archive=self.scenario.archive)
+            api.StartRun(b"run %d" % index, scenario.runs[index], weights, **options)
         )
 
     def _request_status(self):
@@ -109,8 +111,8 @@ class Simulation:
                 self.operator.submit_request(
                     api.ContinueRun(request_id, epochs + 1, max_steps and max_steps + 5)
                 )
-            elif self.history.requested_run_count < len(self.scenario.runs):
-                self._start_next_run()
+            elif self.history.requested_run_count < len(self.scenario.runs) and not self.scenario.is_queued:
+                self._start_run(self.history.requested_run_count)
         elif status.run.phase == "paused":
             self.operator.submit_request(api.ResumeRun())
         elif leader.guarded_loss and (attempt := leader.guarded_loss.sealed_attempt):
@@ -169,7 +171,7 @@ class Simulation:
     def _is_result_delivered(self):
         """Return whether the final state is evaluated, and every connected client has the whole chain."""
         run = self.history.run
-        if self.scenario.has_validation and run.epoch and run.evaluated_step != run.reference.step_count:
+        if self.history.queue.owes_evaluation(run):
             return False
         return all(
             client.chains[run.run_id].get_link_count() == len(run.link_entries)
@@ -214,7 +216,7 @@ class Simulation:
                 f"P4: replica {node.replica_id} reports {status}, expected steps and drops {expected}",
             )
         for finished_run in self.history.runs.values():
-            if finished_run.link_entries:
+            if finished_run.link_entries and finished_run.run_id not in self.history.queue.deleted_ids:
                 digest = digest_values(*finished_run.reference.states[-1])
                 require(digest in referenced_blobs, f"the final state of {finished_run.run_id} is released")
 

@@ -178,6 +178,7 @@ def extract_run(entries: Iterable[Entry], run_id: str | None, findings: Findings
     None selects the ledger's last run.
     """
     prefix_matches: list[RunLog] = []
+    named_run: RunLog | None = None
     client_indices: dict[str, int] = {}
     valid_clients: set[int] = set()
     run: RunLog | None = None
@@ -203,9 +204,10 @@ def extract_run(entries: Iterable[Entry], run_id: str | None, findings: Findings
             case commands.StartRun():
                 if run and run_id:
                     run = run._replace(client_names=list(client_indices), successor=command)
-                    is_last_of_name = run.start.settings.name == run_id != command.settings.name
-                    if is_last_of_name or run.start.run_id.hex() == run_id.lower():
+                    if run.start.run_id.hex() == run_id.lower():
                         return run
+                    if run.start.settings.name == run_id:
+                        named_run = run
                     if run.start.run_id.hex().startswith(run_id.lower()):
                         prefix_matches.append(run)
                 run = RunLog(command, [], set(valid_clients), SpillList(list[Entry]), None)
@@ -217,6 +219,8 @@ def extract_run(entries: Iterable[Entry], run_id: str | None, findings: Findings
             return run
         if run.start.run_id.hex().startswith(run_id.lower()):
             prefix_matches.append(run)
+    if named_run:
+        return named_run
     if not prefix_matches:
         raise GpslError(f"the ledger has no run {run_id}" if run_id else "the ledger has no run")
     if len(prefix_matches) > 1:

@@ -9,8 +9,10 @@ from gpsl.ledger.commands.build import RecordBuild
 from gpsl.ledger.commands.control import (
     ChangeSettings,
     ContinueRun,
+    DeleteRun,
     InitializeRun,
     PauseRun,
+    QueueRun,
     SignPackage,
     StartRun,
     StopRun,
@@ -65,6 +67,8 @@ Command = (
     | RevokeCertificates
     | RevokeClient
     | StartRun
+    | QueueRun
+    | DeleteRun
     | InitializeRun
     | RecordInventory
     | PublishWeights

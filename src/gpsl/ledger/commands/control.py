@@ -41,6 +41,18 @@ class StartRun(BaseCommand, frozen=True, tag="StartRun"):
     predecessor: Predecessor | None = None
 
 
+class QueueRun(BaseCommand, frozen=True, tag="QueueRun"):
+    """Appends a run to the queue. This entry adds its blobs, so the later entry with `start` adds none."""
+
+    start: StartRun
+
+
+class DeleteRun(BaseCommand, frozen=True, tag="DeleteRun"):
+    """Removes a queued run, or releases the blobs of an ended one. The run's entries stay for the audit."""
+
+    run_id: bytes
+
+
 class InitializeRun(BaseCommand, frozen=True, tag="InitializeRun"):
     """Fixes the initial weights and every automatic setting."""
 

@@ -32,6 +32,7 @@ from gpsl.replica.coordinator.operator.requests import OperatorRequests
 from gpsl.replica.coordinator.prefetch.copier import RowCopier
 from gpsl.replica.coordinator.prefetch.store import RowStore
 from gpsl.replica.coordinator.run_leader import RunLeader
+from gpsl.replica.coordinator.run_queue import RunQueue
 from gpsl.replica.coordinator.session_events import handle_session_event
 from gpsl.replica.coordinator.step.inherited_seals import seal_inherited_windows
 from gpsl.replica.coordinator.step.spans import Spans
@@ -87,6 +88,7 @@ class Coordinator:
         self._is_roster_stale = True
         self._was_evaluating = False
         self._client_hours = ClientHours()
+        self._run_queue = RunQueue(self.leadership, self.task, environment.get_time)
         self._last_device_error: tuple[bytes, int] | None = None
         """The run id and the committed step count at the trainer's last device error."""
         self.certificates = certificates or CertificateTracker()
@@ -163,6 +165,7 @@ class Coordinator:
         self.health.check_processes()
         self.leadership.handle_tick()
         self.task.handle_tick()
+        self._run_queue.handle_tick()
         self._report_health()
         if self.health.is_consensus_suspected:
             self.operator_requests.reads.release_reads()
@@ -268,6 +271,7 @@ class Coordinator:
             self.task.build,
             self.task.awaits_final_evaluation(state.run),
             not (self.task.is_ready or self.task.prepare_error),
+            tuple(start.run_id.hex() for start in state.queued_runs),
         )
 
     def _handle_store_event(self, event: store_messages.StoreEvent) -> None:

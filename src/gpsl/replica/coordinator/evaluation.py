@@ -449,7 +449,7 @@ def select_checkpoint(committed: RunState, proposed: RunState, are_equal: bool) 
 
 def find_unevaluated_checkpoint(run: RunState) -> Checkpoint | None:
     """Return the final state of a finished run, else the newest checkpoint, unless it has an evaluation."""
-    if run.epoch is None or not (run.is_finished or run.checkpoints):
+    if run.epoch is None or run.is_deleted or not (run.is_finished or run.checkpoints):
         return None
     checkpoint = run.latest_checkpoint if run.is_finished else run.checkpoints[-1]
     return checkpoint if run.evaluation is None or run.evaluation.step < checkpoint.step else None

@@ -117,11 +117,16 @@ class TaskPreparation:
         may_validate = may_validate or self.has_other_evaluation_code()
         return bool(may_validate and run and run.is_finished and find_unevaluated_checkpoint(run))
 
+    def may_owe_evaluation(self, run: RunState) -> bool:
+        """Unlike `awaits_final_evaluation`, this includes a finished run whose Task needs a repair."""
+        needs_repair = self.prepare_error and run.is_finished and not run.is_stopped
+        return self.awaits_final_evaluation(run) or bool(needs_repair and find_unevaluated_checkpoint(run))
+
     def check_final_evaluation(self, run: RunState) -> None:
         problem = f"a new run would cancel the final evaluation of run {run.run_id.hex()}"
         if self.awaits_final_evaluation(run):
-            raise GpslError(f"{problem}; `gpsl run wait` awaits it")
-        if self.prepare_error and run.is_finished and find_unevaluated_checkpoint(run):
+            raise GpslError(f"{problem}; `gpsl run wait` awaits it, and so does --queue")
+        if self.may_owe_evaluation(run):
             raise GpslError(
                 f"{problem}, whose Task the leader cannot load; repair it and restart the replica, or run "
                 "`gpsl run stop`"

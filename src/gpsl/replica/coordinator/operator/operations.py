@@ -1,23 +1,18 @@
 """Turns an operator's requests into proposals. Every request may be repeated after a failover."""
 
 import contextlib
-import re
 from collections import Counter
 from collections.abc import Callable
-
-from msgspec.structs import replace
 
 from gpsl.deployment.packages.signing import compute_package_id
 from gpsl.errors import GpslError
 from gpsl.ledger import commands
-from gpsl.ledger.metric_goal import MetricGoal
 from gpsl.ledger.run_state import RunState
-from gpsl.ledger.state import ClusterState
 from gpsl.protocol import operator_messages as api
-from gpsl.protocol.versions import select_client_version
 from gpsl.replica.coordinator.membership.departures import build_departure, is_excluded_by_operator
 from gpsl.replica.coordinator.membership.registration import check_registration
 from gpsl.replica.coordinator.operator.continuation import plan_continuation
+from gpsl.replica.coordinator.operator.run_requests import propose_deletion, propose_start
 from gpsl.replica.coordinator.proposer import Proposer
 from gpsl.replica.coordinator.run_leader import RunLeader
 from gpsl.replica.coordinator.step.inherited_seals import (
@@ -27,8 +22,7 @@ from gpsl.replica.coordinator.step.inherited_seals import (
 )
 from gpsl.replica.coordinator.step.row_changes import build_invalidated_range
 from gpsl.replica.coordinator.step.seals import count_unchanged_windows, plan_discard
-from gpsl.replica.messages.gateway_messages import StartRunWithBlobs
-from gpsl.settings import RunSettings, check_cluster_changes, derive_order_seed
+from gpsl.settings import check_cluster_changes
 from gpsl.training_hours import TrainingHours
 
 
@@ -151,25 +145,11 @@ def _propose_commands(
             if not (is_ended and isinstance(request, api.StopRun)):
                 raise GpslError("another run has started since this command began; see `gpsl status`")
         case api.StartRun():
-            if any(known and known.run_id == request.run_id for known in (*state.past_runs, state.run)):
-                return
-            if run:
-                raise GpslError(f"run {run.run_id.hex()} has not finished; `gpsl run stop` ends it")
-            _check_run_name(request.settings.name, state)
-            if metric := request.settings.training.early_stopping_metric:
-                MetricGoal.parse(metric)
-            TrainingHours(request.settings.cluster.training_hours, request.settings.cluster.time_zone)
-            weights, package = (
-                (request.weights, request.package) if isinstance(request, StartRunWithBlobs) else (None, None)
-            )
-            blobs, weights_digest = (
-                list(filter(None, (weights, package))),
-                weights.digest if weights else None,
-            )
-            settings = _choose_sample_order(request, state.run is not None, weights_digest)
-            settings = replace(settings, client_version=select_client_version(settings))
-            command = commands.StartRun(request.run_id, settings, weights_digest, request.pause_step)
-            proposer.propose(command, blobs, operator)
+            propose_start(request, operator, proposer)
+        case api.DeleteRun():
+            propose_deletion(request, operator, proposer)
+            if run_leader and run_leader.run.is_deleted:
+                run_leader.evaluation = None
         case api.ContinueRun():
             revoked_clients = [client for client, entry in enumerate(state.clients) if not entry.serials]
             continuation = plan_continuation(state.run, request, revoked_clients)
@@ -300,36 +280,6 @@ def _accept_loss(request: api.AcceptLoss, operator: str, proposer: Proposer, run
     if departing_clients:
         sample_counts = inventory.get_sample_counts() if inventory else {}
         run_leader.membership.accept_absences(departing_clients, sample_counts, operator, request.request_id)
-
-
-def _check_run_name(name: str | None, state: ClusterState) -> None:
-    if name is None:
-        return
-    if not re.fullmatch(r"[A-Za-z0-9][A-Za-z0-9._-]{0,63}", name) or re.fullmatch("[0-9a-fA-F]{32}", name):
-        raise GpslError(
-            "a run's name must have 1 to 64 ASCII letters, digits, '.', '_' or '-', start with a letter or "
-            f"digit, and not have the form of a run id; got {name[:100]!r}"
-        )
-    for run in (state.run, *state.past_runs):
-        if run and run.settings.name == name:
-            raise GpslError(f"run {run.run_id.hex()} already has the name {name!r}; see `gpsl run list`")
-
-
-def _choose_sample_order(request: api.StartRun, has_run: bool, weights_digest: bytes | None) -> RunSettings:
-    """Without an explicit seed, give the run an order that no earlier run has had.
-
-    Two runs with equal batches give two gradient sums that differ only in a changed sample, which reveals its
-    input. A later run's order follows from its random id, so a repeated request gets the same one.
-    `training.seed` stays: another `random_split` would validate on samples that an earlier run trained on.
-    """
-    settings, seed = request.settings, request.settings.training.sample_order_seed
-    is_first = not (has_run or request.has_earlier_run)
-    settings = replace(settings, has_first_run_order=is_first and seed is None)
-    if seed is None and not is_first:
-        seed = derive_order_seed(request.run_id)
-    elif seed is None and weights_digest:  # Another cluster may have trained the weights with the same seed.
-        seed = settings.training.seed ^ int.from_bytes(weights_digest[:6], "little")
-    return replace(settings, training=replace(settings.training, sample_order_seed=seed))
 
 
 def _find_clients(proposer: Proposer, names: list[str]) -> list[int]:

@@ -23,6 +23,7 @@ from gpsl.replica.coordinator.operator.operations import (
     propose_change,
 )
 from gpsl.replica.coordinator.operator.read_barrier import ReadBarrier
+from gpsl.replica.coordinator.operator.run_requests import starts_run_at_once
 from gpsl.replica.coordinator.operator.task_changes import check_task_files
 from gpsl.replica.coordinator.proposer import Proposer
 from gpsl.replica.coordinator.task_preparation import TaskPreparation
@@ -143,8 +144,7 @@ class OperatorRequests:
             else:
                 assert not isinstance(request, api.ReadBlob), "the gateway answers it"
                 run = proposer.proposed.run
-                is_new_run = isinstance(request, api.StartRun) and run and request.run_id != run.run_id
-                if is_new_run and run and not run.is_stopped:
+                if run and not run.is_stopped and starts_run_at_once(request, proposer.proposed):
                     self._task.check_final_evaluation(run)
                 if run and self._task.prepared and self._task.prepared.run_id == run.run_id:
                     check_task_files(request, run, self._task.prepared, self._task.build, self._environment)

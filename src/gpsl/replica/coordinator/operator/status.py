@@ -8,7 +8,7 @@ import numpy as np
 from gpsl.errors import GpslError
 from gpsl.ledger import commands
 from gpsl.ledger.run_state import Checkpoint, RunState
-from gpsl.ledger.state import ClusterState, summarize_run
+from gpsl.ledger.state import ClusterState, PastRun, summarize_run
 from gpsl.protocol import client_messages as wire
 from gpsl.protocol import operator_messages as api
 from gpsl.protocol.validation_skips import describe_skips
@@ -169,11 +169,12 @@ def list_clients(
 
 def list_runs(state: ClusterState) -> api.RunList:
     runs = [*state.past_runs, *([summarize_run(state.run)] if state.run else [])]
-    return api.RunList(runs)
+    queued_runs = [PastRun(start.run_id, start.settings, 0, [], None) for start in state.queued_runs]
+    return api.RunList(runs, queued_runs)
 
 
 def find_last_state(state: ClusterState, run_id: bytes) -> Checkpoint:
-    if not (state.run and state.run.run_id == run_id and state.run.initialization):
+    if not (state.run and state.run.run_id == run_id and state.run.initialization) or state.run.is_deleted:
         raise GpslError(f"run {run_id.hex()} is not the current run, or has no committed state")
     return state.run.latest_checkpoint
 
@@ -238,6 +239,10 @@ def describe_command(
             yield from _describe_opening(state, epoch.index, epoch.allocations, missing_count)
         case commands.StartRun() if command.predecessor:
             yield f"{command.predecessor.run}; run {command.run_id.hex()} starts without a trial"
+        case commands.QueueRun():
+            yield f"run {command.start.run_id.hex()} is queued"
+        case commands.DeleteRun():
+            yield f"an operator deletes run {command.run_id.hex()}"
         case commands.ContinueRun():
             yield (
                 f"the run continues with epochs = {command.epochs} and {command.learning_rate_factor:g} "
