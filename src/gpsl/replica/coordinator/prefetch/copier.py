@@ -9,6 +9,7 @@ Rules:
 """
 
 import dataclasses
+import itertools
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
@@ -159,12 +160,12 @@ class RowCopier:
 
     def skip_copied_blocks(self, stream: Stream, start: int) -> int:
         """Return the first block from `start` on that is neither reserved nor available from a peer."""
-        if not self._peers:
-            return start
-        covered = IntervalSet(stream.reserved.bounds)
-        for _, source in self._iterate_sources(stream, start, stream.block_count):
-            covered.add_interval(source.start, source.stop)
-        return covered.find_next_gap(start)
+        while True:
+            start = stream.reserved.find_next_gap(start)
+            if next(self._iterate_sources(stream, start, start + 1), None) is None:
+                return start
+            sources = self._iterate_sources(stream, start, stream.block_count)
+            start = max(source.stop for _, source in sources if source.start == start)
 
     def fetch_required_blocks(self, stream: Stream, start: int, stop: int) -> None:
         """Fetch those of the blocks that a peer has, whatever the store's size."""
@@ -229,15 +230,18 @@ class RowCopier:
 
     def _iterate_sources(self, stream: Stream, start: int, stop: int) -> Iterator[tuple[int, BlockRange]]:
         """Yield each peer's id with each range of the unreserved blocks that it may supply."""
-        now, min_index = self._environment.get_time(), self._store.get_invalidation_index(stream.key.client)
         for replica_id, peer in self._peers.items():
             copy = peer.streams.get(stream.key)
-            if copy and peer.inventory.applied_index >= min_index and now >= peer.retry_time:
-                blocks = IntervalSet(copy.bounds)
-                for others in (stream.reserved, stream.excluded_copies.get(copy.file.key)):
-                    for interval in others.list_intervals(start, stop) if others else ():
-                        blocks.remove_interval(*interval)
-                for interval in blocks.list_intervals(start, stop):
+            if (
+                copy
+                and (gaps := stream.reserved.list_gaps(start, min(stop, copy.bounds[-1])))
+                and peer.inventory.applied_index >= self._store.get_invalidation_index(stream.key.client)
+                and self._environment.get_time() >= peer.retry_time
+            ):
+                blocks, excluded = IntervalSet(copy.bounds), stream.excluded_copies.get(copy.file.key)
+                for interval in excluded.list_intervals(start, stop) if excluded else ():
+                    blocks.remove_interval(*interval)
+                for interval in itertools.chain.from_iterable(itertools.starmap(blocks.list_intervals, gaps)):
                     yield replica_id, BlockRange(copy.file, *interval, copy.uses_disk, copy.uses_memory)
 
     def _fetch_first_blocks(self, stream: Stream, start: int, stop: int, max_bytes: int) -> bool:

@@ -39,7 +39,9 @@ logger = logging.getLogger(__name__)
 MAX_OPEN_WINDOWS = 3
 """While clients upload ahead, one window trains, one is ready and one is being filled."""
 PRUNE_FRACTION = 1 / 32
-"""Deleting visits every stream, so it waits for the next tick unless this share of the rows has committed."""
+PRUNED_STREAMS_PER_TICK = 1000
+"""Deleting visits every stream. Unless `PRUNE_FRACTION` of the rows has committed, it waits for one tick for
+each this many streams, which keeps it below a tenth of the coordinator's time."""
 _CERTIFICATE_COMMANDS = (
     commands.RegisterClients
     | commands.RestoreRevocations
@@ -83,7 +85,7 @@ class RowStore:
         self._next_address = 0
         self._deletions: dict[int, local.DeleteBlocks] = defaultdict(lambda: local.DeleteBlocks([], [], []))
         self._serials = [set(client.serials) for client in state.clients]
-        self._pruned_index = self._pruned_step = 0
+        self._pruned_index = self._pruned_step = self._unpruned_tick_count = 0
         self._cleared_index = state.applied_index
         self._invalidation_indices: dict[int, int] = {}
 
@@ -262,7 +264,8 @@ class RowStore:
     def handle_tick(self) -> None:
         if (run := self._state.run) and run.settings.training.max_prefetch_bytes and not run.is_finished:
             self.disk.handle_tick()
-        if self._pruned_index != self._state.applied_index:
+        self._unpruned_tick_count += self._pruned_index != self._state.applied_index
+        if self._unpruned_tick_count * PRUNED_STREAMS_PER_TICK > len(self.streams):
             self._prune_streams()
 
     def handle_gateway_restart(self) -> None:
@@ -314,7 +317,7 @@ class RowStore:
         if (run := self._state.run) is None:
             return
         self._pruned_index, self._pruned_step = self._state.applied_index, run.step_count
-        self.prune_count += 1
+        self.prune_count, self._unpruned_tick_count = self.prune_count + 1, 0
         obsolete_streams, block_rows = [], self.block_format.row_count if self.streams else 1
         for key, stream in self.streams.items():
             if (allocation := find_allocation(run, key)) is None:
