@@ -38,8 +38,13 @@ def count_rows_to_last_step(run: RunState) -> int | None:
     return max(0, min(last_steps) - run.step_count) * training.batch_size if last_steps else None
 
 
-def plan_targets(run: RunState, row_count: int) -> dict[int, list[Target]]:
-    """Return each client's part of the next `row_count` rows of the committed `run`, in training order."""
+def plan_targets(
+    run: RunState, row_count: int, first_positions: Array | None = None
+) -> dict[int, list[Target]]:
+    """Return each client's part of the next `row_count` rows of the committed `run`, in training order.
+
+    `first_positions` has each client's first position of the current epoch that may be in a target.
+    """
     deviations, targets = 0.0, dict[int, list[Target]]()
     if (last_row_count := count_rows_to_last_step(run)) is not None and last_row_count < row_count:
         row_count, deviations = last_row_count, LAST_STEP_DEVIATIONS
@@ -49,13 +54,20 @@ def plan_targets(run: RunState, row_count: int) -> dict[int, list[Target]]:
         remaining_counts = (sampler.sample_counts - sampler.positions) * sampler.is_active
         lead_rows = int(remaining_counts.sum())
         counts = _estimate_counts(sampler, remaining_counts, row_count, deviations)
-        columns = sampler.positions.tolist(), counts.tolist(), remaining_counts.tolist()
-        for client, (position, count, remaining_count) in enumerate(zip(*columns, strict=True)):
-            if count and (allocation := run.epoch.allocations[client]):
-                start = position - allocation.head_count
-                is_last = count == remaining_count or deviations > 0
+        starts = (
+            sampler.positions if first_positions is None else np.maximum(first_positions, sampler.positions)
+        )
+        skipped_rows = int(((starts - sampler.positions) * sampler.is_active).sum())
+        columns = starts.tolist(), (sampler.positions + counts).tolist(), remaining_counts.tolist()
+        for client, (start, stop, remaining_count) in enumerate(zip(*columns, strict=True)):
+            if start < stop and (allocation := run.epoch.allocations[client]):
+                is_last = stop == allocation.sample_count or deviations > 0
                 rows_per_rank = lead_rows / remaining_count
-                targets[client] = [Target(allocation, start, position + count, 0, rows_per_rank, is_last)]
+                targets[client] = [
+                    Target(
+                        allocation, start - allocation.head_count, stop, skipped_rows, rows_per_rank, is_last
+                    )
+                ]
     if lead_rows < row_count:
         pool_size = run.estimate_pool_size()
         for client in run.inventories:

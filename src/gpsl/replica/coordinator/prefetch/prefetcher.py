@@ -94,9 +94,30 @@ class Prefetcher:
                 candidates = run.get_head_candidate_ranks(client, epoch)
                 return all(any(start <= rank < stop for start, stop in ranges) for rank in candidates)
             if allocation and allocation.epoch == epoch:
-                ranks = get_first_rank(run, client, allocation), allocation.sample_count
-                return ranks[0] == ranks[1] or self.list_stored_ranges(client, allocation) == [ranks]
+                first_rank = get_first_rank(run, client, allocation)
+                if allocation is current_allocation:
+                    first_rank = max(first_rank, self._get_first_lacking_rank(client, allocation))
+                return first_rank == allocation.sample_count or any(
+                    start <= first_rank and stop == allocation.sample_count
+                    for start, stop in self.list_stored_ranges(client, allocation)
+                )
         return True
+
+    def _list_earlier_windows(self) -> list[Window]:
+        """Return the open windows on weights before the final ones. No row of theirs is uploaded ahead."""
+        pipeline, final = self._leader.pipeline, self.final_weights
+        if not (pipeline and final):
+            return []
+        windows = (window for window in pipeline.windows.values() if window.stored_rows.has_plan)
+        return [window for window in windows if window.stored_rows.weights.weights_id != final.weights_id]
+
+    def _get_first_lacking_rank(self, client: int, allocation: Allocation) -> int:
+        """Return a rank below which the earlier windows have the uncommitted rows of `client`, or else 0."""
+        windows = self._list_earlier_windows()
+        if not windows or any(client in window.missing_clients for window in windows):
+            return 0
+        position = int(windows[-1].selection.end.positions[client])
+        return position if position == allocation.sample_count else position - allocation.head_count
 
     def owes_rows(self, client: int) -> bool:
         return not (self._run.epoch and self.has_uploaded_epoch(client, self._run.epoch.index))
@@ -192,7 +213,10 @@ class Prefetcher:
         if (state := (store.prune_count, has_final_weights(run))) == self._planned_state:
             return
         self._planned_state, self.final_weights = state, self._weights.load_final_weights(run)
-        self._targets = plan_targets(run, store.count_capacity_rows()) if self.final_weights else {}
+        self._targets = {}
+        if self.final_weights:
+            positions = self._feeder.get_earlier_end(self.final_weights)
+            self._targets = plan_targets(run, store.count_capacity_rows(), positions)
         self._due_clients.update(self._targets)
         all_rows = (window.stored_rows for window in pipeline.windows.values()) if pipeline else ()
         window_ids = {rows.weights.weights_id for rows in all_rows if rows.has_plan}

@@ -139,6 +139,7 @@ class UploadScheduler:
             )
             first_block = max(target.start // block_format.row_count, stream.first_block)
             stop_block = block_format.count_blocks(target.stop)
+            earlier_blocks = block_format.count_blocks(int(target.lead_rows / max(target.rows_per_rank, 1)))
             while gaps := stream.reserved.list_gaps(
                 self._copier.skip_copied_blocks(stream, first_block), stop_block
             ):
@@ -147,7 +148,9 @@ class UploadScheduler:
                 min_blocks = min(max_blocks, REFILL_FRACTION * (stop_block - first_block))
                 if stop == stop_block and not target.is_last and stop - start < min_blocks:
                     return
-                stop = start + min(stop - start, max_blocks, start - first_block + 1, free_blocks)
+                stop = start + min(
+                    stop - start, max_blocks, earlier_blocks + start - first_block + 1, free_blocks
+                )
                 if stop <= start or session.ahead_count >= MAX_AHEAD_REQUESTS:
                     return
                 lead_rows = (start - first_block) * block_format.row_count * target.rows_per_rank

@@ -13,9 +13,9 @@ from gpsl.replica.coordinator.environment import Environment
 from gpsl.replica.coordinator.prefetch.store import RowStore
 from gpsl.replica.coordinator.prefetch.stored_rows import EpochRows, FillPart, plan_fill
 from gpsl.replica.coordinator.prefetch.streams import Stream, build_stream_key
-from gpsl.replica.coordinator.prefetch.weights import WeightsCache
+from gpsl.replica.coordinator.prefetch.weights import RowWeights, WeightsCache
 from gpsl.replica.coordinator.step.window import Window
-from gpsl.sampling.draws import SLOT_DTYPE
+from gpsl.sampling.draws import SLOT_DTYPE, Array
 
 MAX_HASHING_S = 0.1
 """Head ranks that the ledger lacks take about 50 ns a sample. The rest is computed in the next call."""
@@ -32,6 +32,8 @@ class WindowFeeder:
         self._environment = environment
         self._gateways = itertools.cycle(range(environment.gateway_count))
         self._head_ranks: dict[int, tuple[Allocation, Sequence[int]]] = {}
+        self._last_windows: list[tuple[int, bytes, Array]] = []
+        """The epoch, weights id and end positions of the last window on each of the last two weights."""
 
     def plan_window(self, window: Window) -> None:
         """Find the window's rows in the store. This may take several calls."""
@@ -54,6 +56,21 @@ class WindowFeeder:
             open_stream = functools.partial(self._open_stream, segment.allocations, rows.weights.weights_id)
             parts += plan_fill(segment, head_ranks, self._store.block_format, open_stream)
         rows.set_plan(parts)
+        others = [entry for entry in self._last_windows if entry[1] != rows.weights.weights_id]
+        self._last_windows = [
+            *others[-1:],
+            (run.epoch.index, rows.weights.weights_id, selection.end.positions),
+        ]
+
+    def get_earlier_end(self, weights: RowWeights) -> Array | None:
+        """Return each client's position after the current epoch's last window on other than `weights`.
+
+        That window may have left the pipeline, and not yet have committed.
+        """
+        for epoch, weights_id, positions in reversed(self._last_windows):
+            if self._run.epoch and epoch == self._run.epoch.index and weights_id != weights.weights_id:
+                return positions
+        return None
 
     def fill_window(self, window: Window) -> None:
         for command in window.stored_rows.build_commands(window.span, self._store.request_ids):

@@ -92,6 +92,7 @@ class Pipeline:
         self._opened_steps = self._first_step = run.step_count
         self._next_to_open = self._next_to_train = self._next_to_update = run.window_count
         self._first_suspended_window = sys.maxsize
+        self._last_backward_window = -1
         self._is_truncated = False
         self._weights = {
             digest: memoryview(environment.read_blob(digest)) for digest in set(run.weights_digests)
@@ -433,7 +434,7 @@ class Pipeline:
 
     def _open_window(self) -> bool:
         plan = self._run.get_planned_window(self._next_to_open)
-        if plan is None or self._has_stale_cursor or not self._has_next_window() or self._is_paced():
+        if plan is None or self._has_stale_cursor or not self._has_next_window() or self._is_paced(plan):
             return False
         step_count = self._get_step_count(plan, self._opened_steps, self.remaining_samples)
         start, selection = self.cursor, self._select_samples(step_count, plan)
@@ -475,6 +476,7 @@ class Pipeline:
         self._next_to_open += 1
         self._opened_steps += step_count
         if plan.trains_client:
+            self._last_backward_window = spec.window
             self.requests.request_rows(window)
         return True
 
@@ -503,9 +505,10 @@ class Pipeline:
         offset = self._spans.allocate_span(self.training_pass, sum(shape.region_bytes), limit_bytes)
         return None if offset is None else WindowSpan(offset, shape)
 
-    def _is_paced(self) -> bool:
+    def _is_paced(self, plan: PlannedWindow) -> bool:
         if has_final_weights(self._run):  # The row store, and not the depth, absorbs the stalls.
-            return len(self.windows) >= MAX_OPEN_WINDOWS
+            has_earlier_weights = plan.weights_version <= self._last_backward_window  # Never uploaded ahead.
+            return len(self.windows) >= MAX_OPEN_WINDOWS and not has_earlier_weights
         windows = [window for window in self.windows.values() if window.state is WindowState.COLLECTING_ROWS]
         unanswered_bytes = sum(
             len(window.missing_clients) * max(MIN_REQUEST_BYTES, len(window.weights) * window.has_new_weights)
