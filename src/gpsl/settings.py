@@ -159,6 +159,8 @@ class TaskPackage(msgspec.Struct, frozen=True):
     certificate: bytes
     """The operator's, in DER."""
     signature: bytes
+    signed_at_ms: int = 0
+    """The Unix time of the signature. It increases from run to run, so a client detects a replayed one."""
 
 
 class RunSettings(Table, frozen=True):

@@ -54,7 +54,32 @@ def test_changed_table_or_forbidden_row_is_refused_before_the_download(tmp_path,
         open_store(tmp_path).request_package(replace(settings, task={}))
     with pytest.raises(PolicyError, match="max_values_per_sample = 9, but each sample would send 10"):
         open_store(tmp_path, max_values_per_sample=9).request_package(settings)
-    assert not (tmp_path / "state").exists()
+    assert [path.name for path in (tmp_path / "state").iterdir()] == ["signing-time"]
+
+
+def test_earlier_package_is_refused_after_a_later_one_until_it_is_signed_again(tmp_path, settings):
+    assert download_archive(open_store(tmp_path), settings)
+    later_settings = sign_settings(tmp_path, RunSettings(), ARCHIVE, signed_at_ms=2)
+    assert open_store(tmp_path).request_package(later_settings) is None
+    open_store(tmp_path).install_task(RunSettings())
+    with pytest.raises(PackageError, match="was signed before another one"):
+        open_store(tmp_path).request_package(settings)
+    with pytest.raises(PackageError, match="no valid signature"):
+        open_store(tmp_path).request_package(
+            replace(settings, package=replace(settings.package, signed_at_ms=3))
+        )
+    renewed = sign_settings(tmp_path, settings, ARCHIVE, settings.package.row, signed_at_ms=3)
+    assert compute_package_id(renewed) == compute_package_id(settings)
+    assert download_archive(open_store(tmp_path), renewed)
+
+
+def test_refused_package_deletes_the_files_of_the_previous_one(tmp_path, settings):
+    store = open_store(tmp_path, max_values_per_sample=10)
+    assert download_archive(store, settings)
+    store.task_directory.mkdir()
+    with pytest.raises(PolicyError):
+        store.request_package(sign_settings(tmp_path, RunSettings(), b"other", DeclaredRow("row", 11)))
+    assert [path.name for path in (tmp_path / "state").iterdir()] == ["signing-time"]
 
 
 def test_approval_covers_one_task_table_until_it_is_revoked(tmp_path, settings):

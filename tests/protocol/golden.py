@@ -15,7 +15,7 @@ import torch
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 
 from gpsl.deployment.packages.archive import encode_archive
-from gpsl.deployment.packages.signing import compute_package_id
+from gpsl.deployment.packages.signing import compute_package_id, encode_signed_content
 from gpsl.ledger.layout import RowType
 from gpsl.model.client_definition import compute_definition_digest
 from gpsl.model.quantization import quantize_rows
@@ -110,7 +110,7 @@ def compute_values():
     rows = torch.tensor([[[-1.0, 0.0, 0.25, 2.75], [0.5, 1.0, 1.5, 7.5]]])
     formats = [GradientFormat((8,), 4, (-20,)), GradientFormat((8,), 8, (-50,), 4)]
     model = torch.nn.Sequential(torch.nn.Conv2d(1, 2, 3), torch.nn.ReLU())
-    package = TaskPackage(bytes(32), 1, DeclaredRow("row", 2), b"", b"")
+    package = TaskPackage(bytes(32), 1, DeclaredRow("row", 2), b"", b"", 3)
     return {
         "masks": list(map(compute_masks, formats)),
         "neighbors": find_neighbors(range(0, 20, 2), 2),
@@ -127,6 +127,7 @@ def compute_values():
             mock.Mock(training_settings=TrainingSettings(task="module:Class")), model
         ).hex(),
         "archive": encode_archive({"directory/file": b"content"}).hex(),
+        "signed_content": encode_signed_content(RunSettings(package=package)).hex(),
         "package_id": compute_package_id(
             RunSettings(TrainingSettings(task="module:Class"), task={"cut": [1, 0.5]}, package=package)
         ),

@@ -134,7 +134,10 @@ def _open_store(bundle: Path, state_dir: Path) -> "Iterator[PackageStore]":
 
 def _read_package(store: "PackageStore") -> "tuple[RunSettings, bytes]":
     if (settings := store.read_settings()) is None:
-        raise GpslError('no Task package has arrived; a client whose task_source is "local" downloads none')
+        raise GpslError(
+            'no Task package has arrived; a client downloads none if its task_source is "local", or if its '
+            "policy refuses the package's declared row"
+        )
     return settings, store.read_signed_archive(settings)
 
 

@@ -104,9 +104,8 @@ def start_run(
         if check:
             _check_task(settings, weights, initial_weights)
         if archive:
-            settings = sign_task(
-                settings, archive, measure_row(settings, example_data) if example_data else None, bundle
-            )
+            row = measure_row(settings, example_data) if example_data else None
+            settings = sign_task(settings, archive, row, bundle, operator)
     if not is_queued:
         _wait_for_final_evaluation(operator)
     run_id = os.urandom(16)
@@ -248,7 +247,7 @@ def renew_signature(
     overrides: OverridesOption = None,
     timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S,
 ) -> None:
-    """Sign the current run's Task package again, after `gpsl reissue` has replaced the CA."""
+    """Sign the current run's Task package again, after `gpsl reissue` or a restore of all replicas."""
     from gpsl.deployment.cluster_file import load_cluster_file
     from gpsl.deployment.packages.signing import compute_package_id
     from gpsl.protocol import operator_messages as api
@@ -258,7 +257,7 @@ def renew_signature(
     if not (runs and (stored_package := runs[-1].settings.package)):
         raise GpslError("the cluster has no current run with a Task package")
     settings = load_cluster_file(cluster_path, overrides or []).get_run_settings()
-    settings = sign_task(settings, pack_task(task_dir, settings), stored_package.row, bundle)
+    settings = sign_task(settings, pack_task(task_dir, settings), stored_package.row, bundle, operator)
     if settings.package is None or compute_package_id(settings) != compute_package_id(runs[-1].settings):
         raise GpslError(
             "--task-dir, training.task or the [task] table differs from the run's package; "

@@ -3,6 +3,7 @@
 import contextlib
 import hashlib
 import tempfile
+import time
 from collections.abc import Iterator
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
@@ -68,13 +69,18 @@ def pack_task(task_dir: Path, settings: "RunSettings") -> bytes:
 
 
 def sign_task(
-    settings: "RunSettings", archive: bytes, row: "DeclaredRow | None", bundle: Path
+    settings: "RunSettings", archive: bytes, row: "DeclaredRow | None", bundle: Path, operator: "Operator"
 ) -> "RunSettings":
-    from gpsl.deployment.packages.signing import compute_package_id, sign_package
+    """The signing time exceeds that of every known run, even if this host's clock is behind."""
+    from gpsl.deployment.packages.signing import compute_package_id, get_latest_signing_time_ms, sign_package
+    from gpsl.protocol import operator_messages as api
     from gpsl.transport.signatures import Signer
     from gpsl.transport.tls import Credentials
 
-    settings = sign_package(settings, archive, row, Signer(Credentials.from_directory(bundle)))
+    run_list = call_leader(operator, api.ListRuns(), api.RunList)
+    latest_ms = get_latest_signing_time_ms(run.settings for run in (*run_list.runs, *run_list.queued_runs))
+    signed_at_ms = max(int(time.time() * 1000), latest_ms + 1)
+    settings = sign_package(settings, archive, row, Signer(Credentials.from_directory(bundle)), signed_at_ms)
     print_lines(f"Signed Task package {compute_package_id(settings)}.")
     if row:
         print_lines(f"It declares that each sample sends {row.description}.")

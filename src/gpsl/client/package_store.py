@@ -7,10 +7,13 @@ Under the state directory:
     package/DIGEST          the archive. It is not synced, since every use verifies it
     task/                   its files, which each process of the client extracts anew
     approved/PACKAGE_ID     an empty file for each approval
+    signing-time            the latest `signed_at_ms` that a replica has announced
 
-Only `approved/` cannot be fetched again. Nothing is downloaded without a valid signature.
+Only the last two cannot be fetched again. Nothing is downloaded without a valid signature, or with an older
+one than `signing-time`: a replica could otherwise bring back code that the operator has replaced.
 """
 
+import contextlib
 import hashlib
 import shutil
 from pathlib import Path
@@ -19,7 +22,7 @@ import msgspec
 from cryptography import x509
 
 from gpsl.client.policy import ClientPolicy, PolicyError
-from gpsl.deployment.packages.archive import install_archive
+from gpsl.deployment.packages.archive import PackageError, install_archive
 from gpsl.deployment.packages.signing import (
     CorruptPackageError,
     compute_package_id,
@@ -41,6 +44,7 @@ class PackageStore:
         self._directory = state_directory / "package"
         self._settings_path = self._directory / "settings.json"
         self._approvals_directory = state_directory / "approved"
+        self._signing_time_path = state_directory / "signing-time"
         self._authority = authority
         self._policy = policy
         self._download: TaskPackage | None = None
@@ -51,15 +55,18 @@ class PackageStore:
         self._download = None
         if (package := settings.package) is None:
             return None
-        self._check_package(settings)
+        verify_signature(settings, self._authority)
+        self._record_signing_time(package.signed_at_ms)
         archive_path, partial_path = self._get_paths(package)
+        if not (archive_path.exists() or partial_path.exists()):
+            self._delete_files()  # Also if the policy refuses the new package.
+        self._policy.check_settings(settings)
         if archive_path.exists():
             if self.read_settings() != settings:
                 write_file_atomically(self._settings_path, msgspec.json.encode(settings))
             self._check_approval(settings)
             return None
         if not (partial_path.exists() and partial_path.stat().st_size < package.byte_count):
-            shutil.rmtree(self._directory, ignore_errors=True)
             create_directory(self._directory, 0o700)
             partial_path.write_bytes(b"")
         self._download, self._offset = package, partial_path.stat().st_size
@@ -84,15 +91,15 @@ class PackageStore:
     def install_task(self, settings: RunSettings) -> None:
         """Make the run's package importable. For a run without one, delete that of the previous run."""
         if settings.package is None:
-            for directory in (self._directory, self.task_directory):
-                shutil.rmtree(directory, ignore_errors=True)
+            self._delete_files()
             return
         self._check_approval(settings)
         install_archive(self.read_signed_archive(settings), self.task_directory, settings.training.task)
 
     def read_signed_archive(self, settings: RunSettings) -> bytes:
         assert settings.package
-        self._check_package(settings)
+        verify_signature(settings, self._authority)
+        self._policy.check_settings(settings)
         return self._read_verified_file(settings.package, self._get_paths(settings.package)[0])
 
     def read_settings(self) -> RunSettings | None:
@@ -113,9 +120,23 @@ class PackageStore:
         (self._approvals_directory / package_id).unlink()
         LocalFileSystem(self._approvals_directory).sync("")
 
-    def _check_package(self, settings: RunSettings) -> None:
-        verify_signature(settings, self._authority)
-        self._policy.check_settings(settings)
+    def _record_signing_time(self, signed_at_ms: int) -> None:
+        """Raise `PackageError` if an earlier announcement had a later signature."""
+        latest_ms = -1
+        with contextlib.suppress(FileNotFoundError, ValueError):
+            latest_ms = int(self._signing_time_path.read_bytes())
+        if signed_at_ms < latest_ms:
+            raise PackageError(
+                "the Task package was signed before another one that this client has been sent. If the "
+                "replicas were restored from a backup, `gpsl run sign-task` renews the signature"
+            )
+        if signed_at_ms > latest_ms:
+            create_directory(self._signing_time_path.parent, 0o700)
+            write_file_atomically(self._signing_time_path, b"%d" % signed_at_ms)
+
+    def _delete_files(self) -> None:
+        for directory in (self._directory, self.task_directory):
+            shutil.rmtree(directory, ignore_errors=True)
 
     def _check_approval(self, settings: RunSettings) -> None:
         package_id = compute_package_id(settings)

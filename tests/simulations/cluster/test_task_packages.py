@@ -115,13 +115,20 @@ def test_tampered_part_is_downloaded_again(tmp_path, monkeypatch):
 
 @pytest.mark.parametrize(
     ("policy", "reason"),
-    [(ClientPolicy("approved"), "approval"), (ClientPolicy("signed", 1), "max_values_per_sample = 1")],
+    [
+        (ClientPolicy("approved"), "approval"),
+        (ClientPolicy("signed", 1), "max_values_per_sample = 1"),
+        (ClientPolicy("signed"), "signed before another one"),
+    ],
 )
 def test_refusing_client_departs_with_its_reason(tmp_path, policy, reason):
     def accept_loss(simulation):
         simulation.operator.submit_request(api.AcceptLoss(simulation._status.leader.guarded_loss))
         simulation.clients[3].has_failed_permanently = True  # It never receives the chain.
 
+    if policy == ClientPolicy("signed"):  # The client has been sent a later package.
+        store = PackageStore(tmp_path / "3-0", AUTHORITY, policy)
+        store.request_package(sign_settings(tmp_path, SETTINGS, b"later", signed_at_ms=2))
     records = run_without_faults(build_scenario(tmp_path, last_policy=policy), (15.0, accept_loss))
     (departure,) = list_departures(records)
     assert departure.client == 3 and reason in departure.detail

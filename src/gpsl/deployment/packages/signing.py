@@ -2,10 +2,11 @@
 
 The signed statement has the archive's digest and size, `training.task`, the `[task]` table and the declared
 rows. Its SHA-256 is the package id, which a clinic approves. So neither a replica nor a later run can combine
-approved code with other `[task]` settings.
+approved code with other `[task]` settings. The signature also covers its own time, which the id does not.
 """
 
 import hashlib
+from collections.abc import Iterable
 
 import msgspec
 from cryptography import x509
@@ -25,12 +26,12 @@ class CorruptPackageError(PackageError):
 
 
 def sign_package(
-    settings: RunSettings, archive: bytes, row: DeclaredRow | None, signer: Signer
+    settings: RunSettings, archive: bytes, row: DeclaredRow | None, signer: Signer, signed_at_ms: int
 ) -> RunSettings:
     """Return `settings` with the signed description of `archive`."""
     certificate = signer.certificate.public_bytes(serialization.Encoding.DER)
-    package = TaskPackage(hashlib.sha256(archive).digest(), len(archive), row, certificate, b"")
-    signature = signer.sign_content(encode_statement(replace(settings, package=package)))
+    package = TaskPackage(hashlib.sha256(archive).digest(), len(archive), row, certificate, b"", signed_at_ms)
+    signature = signer.sign_content(encode_signed_content(replace(settings, package=package)))
     return replace(settings, package=replace(package, signature=signature))
 
 
@@ -38,13 +39,17 @@ def verify_signature(settings: RunSettings, authority: x509.Certificate) -> None
     """Raise `PackageError` unless an operator of the CA `authority` has signed the package of `settings`."""
     package = settings.package
     assert package
-    signer = find_signer(encode_statement(settings), package.signature, package.certificate, authority)
+    signer = find_signer(encode_signed_content(settings), package.signature, package.certificate, authority)
     if signer is None or signer.role != "operator":
         raise PackageError(
             "the Task package and its [task] table have no valid signature of this cluster's operator; after "
             "`gpsl reissue`, the operator renews it with `gpsl run sign-task`"
         )
     check_package_size(package.byte_count)
+
+
+def get_latest_signing_time_ms(all_settings: Iterable[RunSettings]) -> int:
+    return max((settings.package.signed_at_ms for settings in all_settings if settings.package), default=0)
 
 
 def verify_digest(package: TaskPackage, digest: bytes) -> None:
@@ -55,6 +60,11 @@ def verify_digest(package: TaskPackage, digest: bytes) -> None:
 def compute_package_id(settings: RunSettings) -> str:
     """Return "" for a run without a package."""
     return hashlib.sha256(encode_statement(settings)).hexdigest() if settings.package else ""
+
+
+def encode_signed_content(settings: RunSettings) -> bytes:
+    assert settings.package
+    return encode_statement(settings) + msgspec.msgpack.encode(settings.package.signed_at_ms)
 
 
 def encode_statement(settings: RunSettings) -> bytes:

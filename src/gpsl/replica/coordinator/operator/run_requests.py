@@ -4,6 +4,7 @@ import re
 
 from msgspec.structs import replace
 
+from gpsl.deployment.packages.signing import get_latest_signing_time_ms
 from gpsl.errors import GpslError
 from gpsl.ledger import commands
 from gpsl.ledger.metric_goal import MetricGoal
@@ -33,6 +34,7 @@ def propose_start(request: api.StartRun, operator: str, proposer: Proposer) -> N
         )
     if request.is_queued and len(state.queued_runs) >= MAX_QUEUED_RUNS:
         raise GpslError(f"the queue has its limit of {MAX_QUEUED_RUNS} runs; `gpsl run delete` removes one")
+    _check_signing_order(request, state)
     _check_run_name(request.settings.name, state)
     if metric := request.settings.training.early_stopping_metric:
         MetricGoal.parse(metric)
@@ -63,6 +65,17 @@ def propose_deletion(request: api.DeleteRun, operator: str, proposer: Proposer) 
 def _is_known(run_id: bytes, state: ClusterState) -> bool:
     runs = (state.run, *state.past_runs, *state.queued_runs)
     return run_id in state.cancelled_run_ids or any(run and run.run_id == run_id for run in runs)
+
+
+def _check_signing_order(request: api.StartRun, state: ClusterState) -> None:
+    """A client refuses a Task package that was signed before one of an earlier run."""
+    if (package := request.settings.package) is None:
+        return
+    if not request.is_queued and any(run.settings.package for run in state.queued_runs):
+        raise GpslError("a queued run with a Task package must start first; --queue waits for it")
+    runs = filter(None, (state.run, *state.past_runs, *state.queued_runs))
+    if package.signed_at_ms < get_latest_signing_time_ms(run.settings for run in runs):
+        raise GpslError("another Task package has been signed since this one; repeat the command")
 
 
 def _check_run_name(name: str | None, state: ClusterState) -> None:
