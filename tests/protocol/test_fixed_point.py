@@ -6,6 +6,7 @@ import pytest
 import scipy.stats
 
 from gpsl.errors import GpslError
+from gpsl.protocol import fixed_point
 from gpsl.protocol.fixed_point import (
     UNUSED_MARKER,
     GradientFormat,
@@ -101,3 +102,23 @@ def test_no_word_of_the_sum_shows_how_the_clients_share_its_bound(word_bytes, sm
     shares = (0.5, 0.25, 0.25), (0.5, rest, small_magnitude)
     words = [np.array([draw_bound_words(magnitudes) for _ in range(200)]) for magnitudes in shares]
     assert scipy.stats.ks_2samp(*words, method="asymp").pvalue.min() > 1e-4
+
+
+@pytest.mark.skipif(not fixed_point._native, reason="the native module is not built")
+@pytest.mark.parametrize("word_bytes", [4, 8])
+def test_native_encoding_has_the_bits_of_numpy(word_bytes, monkeypatch):
+    random, sizes = np.random.default_rng(0), (5, 1, 0, 64, 3, 3, 4)
+    gradient_format = GradientFormat(sizes, word_bytes, (-55, -28, 0, -20, 0, 0, 0), step_count=1)
+    half_modulus = 2.0 ** (8 * word_bytes - 1)
+    fixed_values = [-0.0] * 3 + [0.0] * 3 + [half_modulus, -half_modulus, 3 * half_modulus, 2.5]
+    gradients = [
+        np.append(random.uniform(-1, 1, 70) * 2.0**exponent, fixed_values).astype(np.float32).data
+        for exponent in range(-150, 128)
+    ]
+    native_words = [encode_gradient(gradient, gradient_format) for gradient in gradients]
+    monkeypatch.setattr(fixed_point, "_native", None)
+    assert np.array_equal(
+        native_words, [encode_gradient(gradient, gradient_format) for gradient in gradients]
+    )
+    with pytest.raises(fixed_point.NonFiniteGradientError):
+        encode_gradient(np.full(sum(sizes), np.nan, np.float32).data, gradient_format)

@@ -6,6 +6,7 @@ Task call `asyncio.run`, and costs no thread switch. See journal/decisions/proce
 
 import asyncio
 import contextlib
+import inspect
 from collections.abc import Callable, Generator
 from types import GeneratorType, MethodType
 from typing import Any, TypeVar
@@ -45,8 +46,12 @@ class TaskScopeProxy:
             result = call_task_code(self._directory, lambda: attribute(*arguments, **options))
             return self._iterate_steps(result) if isinstance(result, GeneratorType) else result
 
-        setattr(self, name, call_method)  # Later lookups skip `__getattr__`.
-        return call_method
+        def create_generator(*arguments: Any, **options: Any) -> Any:
+            return self._iterate_steps(attribute(*arguments, **options))
+
+        wrapper = create_generator if inspect.isgeneratorfunction(attribute) else call_method
+        setattr(self, name, wrapper)  # Later lookups skip `__getattr__`.
+        return wrapper
 
     def _iterate_steps(self, steps: Generator[None, None, T]) -> Generator[None, None, T]:
         with contextlib.closing(steps):

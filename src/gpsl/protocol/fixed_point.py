@@ -12,6 +12,8 @@ See journal/decisions/secure-aggregation.md.
 """
 
 import functools
+import hashlib
+import importlib.util
 import itertools
 import math
 from typing import NamedTuple, Self
@@ -41,6 +43,11 @@ errors in a sum say nothing about its terms."""
 _MAX_NOISE = 16
 _DITHER_FRACTION = 2.0**-16
 """A magnitude grows by a random share of this, so the low bits of a sum do not show its smallest term."""
+_DRAW_COUNT = 1 + 3 * len(_BOUND_UNITS)
+"""The uniform random numbers of one tensor: its dither, and three for each unit."""
+_NATIVE_NAME = "gpsl.protocol._fixed_point"
+_native = importlib.import_module(_NATIVE_NAME) if importlib.util.find_spec(_NATIVE_NAME) else None
+"""`_fixed_point.c`, if it could be compiled at installation. It repeats the constants above."""
 
 
 class _Range(NamedTuple):
@@ -112,25 +119,36 @@ class NonFiniteGradientError(InvalidGradientError):
 
 def encode_gradient(gradient: memoryview, gradient_format: GradientFormat) -> Array:
     """Return the words of a float32 `gradient`. Raise `InvalidGradientError` if it is not finite."""
-    values, modulus = np.frombuffer(gradient, np.float32), 2.0 ** (8 * gradient_format.word_bytes)
-    if len(values) != sum(gradient_format.tensor_sizes):
+    sizes = gradient_format.tensor_sizes
+    if gradient.nbytes != 4 * sum(sizes):
         raise InvalidGradientError(
-            f"its weight gradients have {len(values)} values, not {sum(gradient_format.tensor_sizes)}"
+            f"its weight gradients have {gradient.nbytes // 4} values, not {sum(sizes)}"
         )
     words = np.zeros(gradient_format.encoded_bytes // gradient_format.word_bytes, gradient_format.word_dtype)
-    tensors = _get_slices(gradient_format.tensor_sizes)
-    magnitudes = np.maximum.reduceat(np.abs(values), [tensor.start for tensor in tensors]).tolist()
-    scaled, bound_words = (
-        values.astype(np.float64),
-        words[len(values) : -2].reshape(-1, len(_BOUND_UNITS) + 1),
-    )
-    for index, (magnitude, unit) in enumerate(zip(magnitudes, gradient_format.units, strict=True)):
-        if not math.isfinite(magnitude):
-            raise NonFiniteGradientError(
-                "its weight gradients contain NaN or infinity (if training diverges, lower the rate)"
-            )
+    # The seed follows from the gradient, so the coordinator lacks it, and a repetition has the same noise.
+    seed = compute_checksum(split_bytes(gradient.cast("B")))
+    random_bytes = hashlib.shake_128(seed).digest(8 * _DRAW_COUNT * len(sizes))
+    write_words = _native.write_words if _native else _write_words
+    if not write_words(gradient, words, sizes, gradient_format.units, random_bytes):
+        raise NonFiniteGradientError(
+            "its weight gradients contain NaN or infinity (if training diverges, lower the rate)"
+        )
+    return words
+
+
+def _write_words(
+    gradient: memoryview, words: Array, tensor_sizes: tuple[int, ...], units: list[float], random_bytes: bytes
+) -> bool:
+    """Fill `words`, which are zero. Return whether `gradient` is finite."""
+    values, modulus = np.frombuffer(gradient, np.float32), 2.0 ** (8 * words.itemsize)
+    tensors = _get_slices(tensor_sizes)
+    magnitudes = [float(np.abs(values[tensor]).max(initial=0)) for tensor in tensors]
+    if not all(map(math.isfinite, magnitudes)):
+        return False
+    scaled, bound_words = values.astype(np.float64), words[len(values) : -2].reshape(len(tensors), -1)
+    for index, (magnitude, unit) in enumerate(zip(magnitudes, units, strict=True)):
         tensor = scaled[tensors[index]]
-        if not magnitude and is_unused_marker(tensor[0]):
+        if not magnitude and all(map(is_unused_marker, tensor[:1])):
             continue
         bound_words[index, -1] = 1
         tensor *= 1 / unit
@@ -138,20 +156,24 @@ def encode_gradient(gradient: memoryview, gradient_format: GradientFormat) -> Ar
             # Clipping would reveal this client's part in the difference from the repeated window's sum.
             tensor[:] = np.fmod(np.rint(tensor), modulus)
             tensor -= modulus * (tensor >= modulus / 2) - modulus * (tensor < -modulus / 2)
-    seed = int.from_bytes(compute_checksum(split_bytes(values.data.cast("B"))))
-    bound_words[:, :-1] = _encode_magnitudes(np.array(magnitudes), seed) << 8 * words.itemsize - _BOUND_BITS
+    bounds = _encode_magnitudes(np.array(magnitudes), random_bytes)
+    bound_words[:, :-1] = bounds << 8 * words.itemsize - _BOUND_BITS
     words[: len(values)].view(f"<i{words.itemsize}")[:] = np.rint(scaled, out=scaled)
     words[-2] = -int(words.sum()) % int(modulus)
-    return words
+    return True
 
 
-def _encode_magnitudes(magnitudes: Array, seed: int) -> Array:
-    """`seed` follows from the gradient, so the coordinator lacks it, and a repetition has the same noise."""
-    random, modulus = np.random.default_rng(seed), 2**_BOUND_BITS
-    scaled = (magnitudes * (1 + _DITHER_FRACTION * random.random(len(magnitudes))))[:, None] / _BOUND_UNITS
+def _encode_magnitudes(magnitudes: Array, random_bytes: bytes) -> Array:
+    """The noise is the Box-Muller transform of two uniform draws."""
+    draws, modulus = (
+        (np.frombuffer(random_bytes, "<u8").reshape(-1, _DRAW_COUNT) >> 11) / 2**53,
+        2**_BOUND_BITS,
+    )
+    substitutes, radii, angles = np.hsplit(draws[:, 1:], 3)
+    scaled = (magnitudes * (1 + _DITHER_FRACTION * draws[:, 0]))[:, None] / _BOUND_UNITS
     # A word that the dither spans is uniform, but float64 lacks its low bits.
-    scaled = np.where(scaled * _DITHER_FRACTION < modulus, scaled, modulus * random.random(scaled.shape))
-    noise = random.normal(0, _NOISE_DEVIATION, scaled.shape)
+    scaled = np.where(scaled * _DITHER_FRACTION < modulus, scaled, modulus * substitutes)
+    noise = _NOISE_DEVIATION * np.sqrt(-2 * np.log(1 - radii)) * np.cos(2 * np.pi * angles)
     noise = np.minimum(np.maximum(noise, 1.0 - _MAX_NOISE), _MAX_NOISE - 1.0)
     words: Array = np.rint(scaled + noise).astype(np.int64).view(np.uint64) % modulus
     return words

@@ -37,6 +37,8 @@ class LoadedBatch(NamedTuple):
     inputs: Any
     labels: torch.Tensor
     pixel_digests: dict[int, ImageSize]
+    input_magnitude: float
+    label_magnitude: float
 
 
 class Chunk(NamedTuple):
@@ -132,7 +134,15 @@ def preload_tail(epochs: OpenEpochs, allocation: Allocation, positions: Array, w
 
 def read_chunk(loader: SampleLoader, chunk: Chunk) -> LoadedBatch:
     with PixelCollector() as digests:
-        return LoadedBatch(loader, *loader.load_checked_rows(chunk.dataset_rows, *chunk.key), digests)
+        inputs, labels = loader.load_checked_rows(chunk.dataset_rows, *chunk.key)
+    return _check_batch(loader, inputs, labels, digests)
+
+
+def _check_batch(
+    loader: SampleLoader, inputs: Any, labels: torch.Tensor, digests: dict[int, ImageSize]
+) -> LoadedBatch:
+    magnitudes = measure_magnitude(inputs), measure_magnitude(loader.check_labels(labels))
+    return LoadedBatch(loader, inputs, labels, digests, *magnitudes)
 
 
 def load_chunk(epochs: OpenEpochs, chunk: Chunk, images: dict[int, ImageSize]) -> tuple[Any, torch.Tensor]:
@@ -143,19 +153,18 @@ def load_chunk(epochs: OpenEpochs, chunk: Chunk, images: dict[int, ImageSize]) -
     assert data.allocation
     try:
         if batch:
-            (inputs, labels), digests = batch, data.tail_images[chunk.batch_key]
+            loaded = _check_batch(loader, *batch, data.tail_images[chunk.batch_key])
         elif chunk.early_batch and chunk.early_batch.loader is loader:
-            _, inputs, labels, digests = chunk.early_batch
+            loaded = chunk.early_batch
         else:
-            _, inputs, labels, digests = read_chunk(loader, chunk)
-        images.update(digests)
-        magnitude = measure_magnitude(inputs)
-        label_magnitude = measure_magnitude(loader.check_labels(labels))
+            loaded = read_chunk(loader, chunk)
     except SampleModifiedError:
         raise
     except Exception as error:
         raise_if_host_error(error)
         raise UnreadableChunkError from error
+    _, inputs, labels, digests, magnitude, label_magnitude = loaded
+    images.update(digests)
     if digests and not batch:
         epochs.splits.record_loaded_rows(loader.dataset, chunk.dataset_rows, digests)
     if loader.layout is None:
@@ -189,12 +198,15 @@ def run_chunk_forward(
     return inputs, labels, activations
 
 
+def prefetch_chunks(chunks: Iterable[Chunk]) -> contextlib.AbstractContextManager[None]:
+    unread = [c for c in chunks if not (c.early_batch or c.is_preloaded) and c.data.loader.can_prefetch]
+    return _prefetch_rows(unread) if unread else contextlib.nullcontext()
+
+
 @contextlib.contextmanager
-def prefetch_chunks(chunks: Iterable[Chunk]) -> Iterator[None]:
-    chunks = (chunk for chunk in chunks if not (chunk.is_preloaded or chunk.early_batch))
+def _prefetch_rows(chunks: list[Chunk]) -> Iterator[None]:
     with contextlib.ExitStack() as stack:
         for loader, group in itertools.groupby(chunks, lambda chunk: chunk.data.loader):
-            if loader.can_prefetch:
-                rows = itertools.chain.from_iterable(chunk.dataset_rows for chunk in list(group))
-                stack.enter_context(loader.prefetch_rows(rows))
+            rows = itertools.chain.from_iterable(chunk.dataset_rows for chunk in list(group))
+            stack.enter_context(loader.prefetch_rows(rows))
         yield
