@@ -1,6 +1,6 @@
 PYTHON ?= python3
 BIN := .venv/bin
-BUILD_INPUTS := pyproject.toml $(wildcard src/gpsl/model/*.c src/gpsl/replica/trainer/cpu/*.[ch])
+BUILD_INPUTS := pyproject.toml $(wildcard src/gpsl/*/*.c src/gpsl/replica/trainer/cpu/*.[ch])
 # One test worker for every three cores, and at least three: an end-to-end test starts about ten processes, which mostly wait.
 WORKERS ?= $(shell $(PYTHON) -c "import os; print(max(3, min(12, len(os.sched_getaffinity(0)) // 3)))")
 

@@ -129,3 +129,19 @@ def test_sequence_is_uniform_after_a_departure_and_a_return():
             observed[tuple(client for client, _ in lazy.commit_samples(5))] += 1
     assert set(observed) == set(itertools.permutations([0, 0, 0, 1, 2]))
     assert stats.chisquare(list(observed.values())).pvalue > 1e-4
+
+
+def test_consecutive_slots_give_the_selection_of_a_scan():
+    sampler = LazySchedule(np.random.default_rng(0).integers(0, 7, 100).tolist(), 7, 100)
+    sampler.append_block()
+    sampler, cursor = sampler.sampler, sampler.sampler.cursor
+    for row_count in (1, 30, 69):
+        assert sampler.has_remaining_samples()
+        selection = sampler._select_consecutive_slots(row_count, cursor)
+        rows = sampler._scan_slots(row_count, cursor)
+        actual = selection.clients, selection.positions, *selection.end
+        for value, expected in zip(actual, (rows.clients, rows.positions, *rows.end), strict=True):
+            np.testing.assert_array_equal(value, expected, strict=True)
+        sampler.commit_selection(selection)
+        cursor = selection.end
+    assert sampler.select_samples(1) is None and not sampler.has_remaining_samples()

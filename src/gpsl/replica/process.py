@@ -39,6 +39,8 @@ from gpsl.replica.coordinator.core import TICK_INTERVAL_S, Coordinator
 from gpsl.replica.gateway.process import GatewayConfig
 from gpsl.replica.gateway_count import count_gateways
 from gpsl.replica.messages.gateway_messages import (
+    Barrier,
+    ChainExtended,
     GatewayCommand,
     GatewayEvents,
     ObserveClients,
@@ -112,10 +114,12 @@ class _ReplicaProcess:
         self._loop = asyncio.get_running_loop()
         self._ended: asyncio.Future[Child | None] = self._loop.create_future()
         self._clock_offset = time.time() - time.monotonic()
-        self._schedule_processing = DeferredCall(lambda: self._coordinator.process_changes()).schedule
+        self._schedule_processing = DeferredCall(self._process_changes).schedule
         self._chains = ChainWriter(files, lambda index: self.send_to_consensus(VerifyEntry(index)))
         self.rebuild_chain = self._chains.rebuild_chain
         self._held_commands: deque[tuple[int, GatewayCommand]] = deque()
+        self._deferred_commands: dict[int, list[GatewayCommand]] = {}
+        """By gateway, those that wait for its next command or for the end of `_process_changes`."""
         self._arena = Arena.create()
         self.free_arena_pages = self._arena.free_pages
         self._children: dict[str, tuple[Child, Connection]] = {}
@@ -186,8 +190,10 @@ class _ReplicaProcess:
         is_chain_needed = not isinstance(command, ObserveClients | ReplyToOperator | Roster)
         if is_chain_needed and (self._chains.problem or self._held_commands):
             self._held_commands.append((gateway, command))
+        elif isinstance(command, Barrier | ChainExtended):  # They must not delay a proposal or a request.
+            self._deferred_commands.setdefault(gateway, []).append(command)
         else:
-            self._gateways[gateway].send(command)
+            self._gateways[gateway].send(*self._deferred_commands.pop(gateway, ()), command)
 
     def read_blob(self, digest: bytes) -> bytes:
         return read_blob(self._files.consensus_directory, digest)
@@ -206,7 +212,13 @@ class _ReplicaProcess:
         self._coordinator.health.storage_problem = self._chains.problem
         while self._held_commands and not self._chains.problem:
             gateway, command = self._held_commands.popleft()
-            self._gateways[gateway].send(command)
+            self._gateways[gateway].send(*self._deferred_commands.pop(gateway, ()), command)
+
+    def _process_changes(self) -> None:
+        self._coordinator.process_changes()
+        while self._deferred_commands:
+            gateway, commands = self._deferred_commands.popitem()
+            self._gateways[gateway].send(*commands)
 
     def _start_consensus(self) -> tuple[Child, Connection]:
         config, bundle = self._config, self._bundle
@@ -271,6 +283,7 @@ class _ReplicaProcess:
             listener.close()  # SO_REUSEPORT alone would share the port with another replica.
         self._gateways, arena = [], self._arena.descriptor
         self._held_commands.clear()
+        self._deferred_commands.clear()
         self._start_trainer()
         for index in range(self.gateway_count):
             with ExitStack() as stack:

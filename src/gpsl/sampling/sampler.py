@@ -18,7 +18,7 @@ import numpy as np
 
 from gpsl.sampling.draws import Array
 from gpsl.sampling.permutation import INDEX_DTYPE
-from gpsl.sampling.sequence import SlotSequence
+from gpsl.sampling.sequence import UNASSIGNED_SLOT, SlotSequence
 from gpsl.sampling.substitution import (
     MAX_ROUNDS,
     decode_sample_keys,
@@ -146,6 +146,15 @@ class EpochSampler:
         """Return each active client's count of usable samples after `cursor`."""
         return np.where(self.is_active, self.get_unused_counts(cursor), 0)
 
+    def has_remaining_samples(self) -> bool:
+        """The next slot's client usually shows it. A leader asks this after every message."""
+        client = self.sequence.drawn.item(0) if len(self.sequence.drawn) else UNASSIGNED_SLOT
+        if client < len(self.is_active) and self.is_active.item(client):
+            lost_count = self.unreadable_counts.item(client) + self.missed_counts.item(client)
+            if self.sample_counts.item(client) - lost_count > self.used_counts.item(client):
+                return True
+        return bool(self.get_remaining_counts().sum())
+
     def get_unused_counts(self, cursor: Cursor | None = None) -> Array:
         """Like `get_remaining_counts`, for absent clients too."""
         return np.subtract(self.get_usable_counts(), (cursor or self).used_counts)
@@ -177,6 +186,8 @@ class EpochSampler:
         cursor = cursor or self.cursor
         if sample_count == 0:
             return Selection(self.sequence.drawn[:0], np.empty(0, INDEX_DTYPE), cursor)
+        if selection := self._select_consecutive_slots(sample_count, cursor):
+            return selection
         if (rows := self._scan_slots(sample_count, cursor, skips_void_slots)) is None:
             return None
         if rows.is_substituted.any():
@@ -291,6 +302,24 @@ class EpochSampler:
         keys, indices = np.unique(np.concatenate([keys, self.void_keys]), return_index=True)
         is_ahead = _find_keys_ahead(keys, self.positions)
         self.void_keys, self.void_planned_rows = keys[is_ahead], all_planned_rows[indices[is_ahead]]
+
+    def _select_consecutive_slots(self, row_count: int, cursor: Cursor) -> Selection | None:
+        """Return what `_scan_slots` would, if each of the next `row_count` slots is certain to be a row."""
+        if len(self.void_keys) or len(cursor.substitute_keys) or not self.is_active.all():
+            return None
+        slots = self.sequence.drawn[cursor.slot_offset - self.sequence.consumed_count :][:row_count].copy()
+        counts = np.bincount(slots, minlength=len(self.positions))
+        if len(slots) < row_count or len(counts) > len(self.positions):
+            return None
+        positions = (cursor.positions + cursor.skipped_counts)[slots] + rank_occurrences(slots)
+        end = Cursor(
+            cursor.slot_offset + row_count,
+            cursor.positions + counts,
+            cursor.used_counts + counts,
+            cursor.skipped_counts.copy(),
+            _EMPTY,
+        )
+        return Selection(slots, positions.astype(INDEX_DTYPE), end)
 
     def _scan_slots(self, row_count: int, cursor: Cursor, skips_void_slots: bool = False) -> _Rows | None:
         """The last element of each extended array stands for `UNASSIGNED_SLOT`."""
