@@ -63,6 +63,8 @@ EARLY_LOAD_PRIORITY = Priority(math.inf, False)
 _VALIDATION_PRIORITY = Priority(math.inf, True)
 _RECHECK_PRIORITY = Priority(math.inf, False)
 _OVERDUE_RECHECK_PRIORITY = Priority(0, False)
+_STEP_MESSAGE_TYPES = {wire.ChainUpdate, wire.ForwardRequest, wire.BackwardRequest}
+"""The most frequent messages, which skip the tests for the other types."""
 _EMPTY_WEIGHTS = memoryview(b""), hashlib.sha256().digest()
 
 
@@ -209,7 +211,9 @@ class ClientProtocol:
 
     def handle_message(self, replica: int, message: wire.GatewayMessage) -> None:
         try:
-            if isinstance(message, wire.Announcement):
+            if type(message) in _STEP_MESSAGE_TYPES and replica == self.leader and self._worker:
+                self._handle_request(self._worker, message)
+            elif isinstance(message, wire.Announcement):
                 self._announcements[replica] = message
                 is_latest = all(message.term >= other.term for other in self._announcements.values())
                 if is_latest and self._is_within_hours:

@@ -47,6 +47,7 @@ from gpsl.transport.tls import Identity
 logger = logging.getLogger(__name__)
 
 MAX_OBSOLETE_BACKLOG_BYTES = 2**20
+_PARTIAL_MESSAGE_TYPES = {wire.ActivationRows, wire.Pong, wire.UploadOffer, HistoryRequest}
 _OPERATOR_TAGS = {request.__struct_config__.tag for request in get_args(operator_messages.OperatorRequest)}
 
 
@@ -160,9 +161,10 @@ class Gateway:
             self._emit(local.CertificateInUse(peer.client, peer.identity.serial, peer.expires_at))
         if isinstance(message, wire.Heartbeat):
             return
-        peer.has_complete_message |= not isinstance(
-            message, wire.ActivationRows | wire.Pong | wire.UploadOffer | HistoryRequest
-        )
+        peer.has_complete_message |= type(message) not in _PARTIAL_MESSAGE_TYPES
+        if isinstance(message, wire.WindowReply) and peer.client is not None:  # The most frequent kind.
+            self._handle_session_message(peer, peer.client, message)
+            return
         if isinstance(message, wire.Problem | wire.Leave):
             self._cancel_row_requests(peer)
         if not peer.has_sent_hello:
@@ -191,20 +193,24 @@ class Gateway:
         elif isinstance(message, wire.DatasetLoaded):
             if self._leadership:
                 self._emit(local.FromClient(peer.client, message))
-        elif self._sessions.get(peer.client) is peer:
+        else:
+            self._handle_session_message(peer, peer.client, message)
+
+    def _handle_session_message(self, peer: Peer, client: int, message: object) -> None:
+        if self._sessions.get(client) is peer:
             try:
                 if not (peer.has_worker or isinstance(message, wire.Leave | wire.Pong)):
                     raise InvalidReplyError("a client that has not proved its Task code can only leave")
                 if peer.flow:
                     peer.flow.handle_message(message)
                 if isinstance(message, wire.WindowReply):
-                    self._relay.handle_reply(peer, peer.client, message)
+                    self._relay.handle_reply(peer, client, message)
                 elif isinstance(message, HistoryRequest) and self._history:
                     self._history.add_request(peer, message.first_index)
                 elif isinstance(message, wire.RowReply) and self._store:
                     self._store.uploads.handle_reply(peer, message)
                 elif isinstance(message, wire.ClientEvent):
-                    self._emit(local.FromClient(peer.client, message))
+                    self._emit(local.FromClient(client, message))
             except InvalidReplyError as error:
                 self._refuse_peer(peer, str(error))
 
