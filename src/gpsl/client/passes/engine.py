@@ -114,8 +114,8 @@ class ClientEngine:
         cache: PassCache | None = None,
         policy: ClientPolicy | None = None,
     ) -> None:
-        self._policy = policy or ClientPolicy()
-        self._policy.check_settings(settings)
+        self.policy = policy or ClientPolicy()
+        self.policy.check_settings(settings)
         self.settings = settings
         self.training = settings.training
         self.departure_timeout_s = settings.cluster.departure_timeout_s
@@ -199,7 +199,7 @@ class ClientEngine:
             row_type.dtype,
             self.training.gradient_dtype,
         )
-        self._policy.check_row(layout.value_count, layout, self.settings)
+        self.policy.check_row(layout.value_count, layout, self.settings)
         return layout
 
     def check_model(self, inputs: Any, other_inputs: Any, further_pairs: Iterable[Any] = ()) -> None:
@@ -346,7 +346,7 @@ class ClientEngine:
     def _set_output_shape(self, shape: torch.Size) -> None:
         """The policy also applies to a dataset that had no readable row for `measure_layout`."""
         if shape != self.output_shape:
-            self._policy.check_row(shape.numel(), f"activations of shape {list(shape)}", self.settings)
+            self.policy.check_row(shape.numel(), f"activations of shape {list(shape)}", self.settings)
             self.output_shape = tuple(shape)
 
     def run_backward(
