@@ -28,6 +28,5 @@ class RemoteCluster(LocalCluster):
         addresses = list(bundle.replicas.get_client_addresses().values())
         self.operator = Operator(bundle, addresses, LEADER_TIMEOUT_S)
         self.directory.logs.mkdir(exist_ok=True)
-        for index in range(self.host_count):
-            await self._start_host(index, addresses)
+        await self._start_hosts(addresses)
         await asyncio.gather(*(host.ready for host in self._hosts))

@@ -5,6 +5,7 @@ import torch
 
 from gpsl.errors import ConfigurationError
 from gpsl.model.task import ClientContext
+from gpsl.simulation import samples
 from gpsl.simulation.baseline import iterate_pooled_batches, train_centralized
 from gpsl.simulation.synthetic import SyntheticTask, build_task_config, evaluate_accuracy
 from gpsl.simulation.workload import PopulationSettings, Workload
@@ -82,3 +83,15 @@ def test_centralized_training_generalizes():
     trained = evaluate_accuracy(task, *train_centralized(task, 128, 400, seed=1))
     assert set(trained) == {"accuracy", "small_client_accuracy"}
     assert max(untrained.values()) < 0.6 and min(trained.values()) > 0.75
+
+
+@pytest.mark.skipif(samples._library is None, reason="the native generator was not built")
+@pytest.mark.parametrize("class_count", [1, 2, 14, 100])
+def test_native_generator_gives_the_bits_of_numpy(class_count):
+    rng = np.random.default_rng(class_count)
+    generator = samples.SampleGenerator(rng.dirichlet(np.full(class_count, 0.1), 5), seed=class_count)
+    for source in range(5):
+        indices = np.concatenate([np.arange(50), rng.integers(2**37, size=3000)])[::2]
+        actual = generator.generate_samples(source, indices)
+        expected = generator.generate_samples(np.full(len(indices), source), indices)
+        assert [array.tobytes() for array in actual] == [array.tobytes() for array in expected]

@@ -8,12 +8,13 @@ import os
 import signal
 import socket
 from collections import defaultdict, deque
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
 import msgspec
+import numpy as np
 
 from gpsl.consensus.replica_set import ReplicaAddress
 from gpsl.deployment.bundle import load_bundle
@@ -43,6 +44,8 @@ logger = logging.getLogger(__name__)
 LOOPBACK = "127.0.0.1"
 MAX_UNPLANNED_RESTARTS = 3
 LEADER_TIMEOUT_S = 120.0
+HOST_GROUP_COUNT = 4
+"""The hosts of a group are forks of its first. Groups differ in their hash seeds, as real clients do."""
 
 
 @dataclass(frozen=True)
@@ -123,8 +126,7 @@ class LocalCluster:
         adopt_orphans()
         self.directory.logs.mkdir(exist_ok=True)
         addresses = [(LOOPBACK, client_port) for client_port, _ in self._ports]
-        for index in range(self.host_count):
-            await self._start_host(index, addresses)
+        await self._start_hosts(addresses)
         if not self.directory.bundles.exists():
             self._provision_bundles(absent_clients)
         self.operator = Operator(
@@ -215,7 +217,8 @@ class LocalCluster:
         )
 
     def _list_children(self) -> list[Child]:
-        return [*self._replicas.values(), *(host.child for host in self._hosts)]
+        """Return one of each process group."""
+        return [*self._replicas.values(), *{host.child.process: host.child for host in self._hosts}.values()]
 
     def _provision_bundles(self, absent_clients: set[int]) -> None:
         provision_cluster(
@@ -227,7 +230,12 @@ class LocalCluster:
             [str(client) for client in sorted(absent_clients)],
         )
 
-    async def _start_host(self, index: int, addresses: list[tuple[str, int]]) -> None:
+    async def _start_hosts(self, addresses: list[tuple[str, int]]) -> None:
+        for indices in np.array_split(range(self.host_count), min(self.host_count, HOST_GROUP_COUNT)):
+            await self._start_host_group([f"host-{index}" for index in indices], addresses)
+
+    async def _start_host_group(self, names: list[str], addresses: list[tuple[str, int]]) -> None:
+        pairs = {name: socket.socketpair() for name in names[1:]}
         data_directories = self._options.data_directories
         config = messages.HostConfig(
             self._workload,
@@ -235,10 +243,17 @@ class LocalCluster:
             addresses,
             [str(path) for path in data_directories] if data_directories else None,
             self._options.device,
+            [(name, end.fileno(), str(self._get_log_path(name))) for name, (_, end) in pairs.items()],
         )
-        child = self._start_child(f"host-{index}", "gpsl.simulation.host:serve_host", config)
-        self._hosts.append(_HostHandle(child, self.failure, self._get_log_path(child.name)))
-        await attach_local_socket(child.socket, self._hosts[-1].connection)
+        with contextlib.ExitStack() as stack:
+            descriptors = [stack.enter_context(end).fileno() for _, end in pairs.values()]
+            first = self._start_child(names[0], "gpsl.simulation.host:serve_hosts", config, descriptors)
+        children = [first, *(Child(name, first.process, end) for name, (end, _) in pairs.items())]
+        hosts = [_HostHandle(child, self.failure, self._get_log_path(child.name)) for child in children]
+        self._hosts += hosts
+        for host in hosts:
+            self._get_log_path(host.child.name).touch()
+            await attach_local_socket(host.child.socket, host.connection)
 
     async def _start_proxies(self) -> None:
         for source in range(self.replica_count):
@@ -248,12 +263,15 @@ class LocalCluster:
                 self._stack.callback(proxy.close)
 
     def _start_child(
-        self, name: str, function_name: str, config: msgspec.Struct, has_own_session: bool = False
+        self,
+        name: str,
+        function_name: str,
+        config: msgspec.Struct,
+        descriptors: Sequence[int] = (),
+        has_own_session: bool = False,
     ) -> Child:
         with self._get_log_path(name).open("ab") as log_file:
-            return start_child(
-                name, function_name, config, log_file=log_file, has_own_session=has_own_session
-            )
+            return start_child(name, function_name, config, descriptors, log_file, has_own_session)
 
     def _get_log_path(self, name: str) -> Path:
         return self.directory.logs / f"{name}.log"

@@ -2,6 +2,7 @@
 
 import asyncio
 import gc
+import os
 import socket
 from pathlib import Path
 
@@ -11,8 +12,10 @@ from gpsl.client.connection.runner import ClientConfig, ClientRunner, ComputeRes
 from gpsl.consensus.replica_set import ReplicaAddress, ReplicaSet
 from gpsl.errors import TaskError
 from gpsl.heap import retain_freed_memory
+from gpsl.logs import configure_logging
 from gpsl.model.loading import select_device
 from gpsl.model.task import ClientContext
+from gpsl.processes import exit_with_parent, run_event_loop
 from gpsl.simulation import host_messages as messages
 from gpsl.simulation.directory import SimulationDirectory
 from gpsl.simulation.links import HostNetwork, SimulatedLink
@@ -22,7 +25,25 @@ from gpsl.transport.connection import Connection, attach_local_socket
 from gpsl.transport.tls import Credentials
 
 
-async def serve_host(config: messages.HostConfig, launcher_socket: socket.socket) -> None:
+def serve_hosts(config: messages.HostConfig, launcher_socket: socket.socket) -> None:
+    """Fork `config.forked_hosts`, which saves each the import of PyTorch. Then serve as one host."""
+    sockets, parent_id = [socket.socket(fileno=host[1]) for host in config.forked_hosts], os.getpid()
+    own_socket = launcher_socket
+    for (name, _, log_path), host_socket in zip(config.forked_hosts, sockets, strict=True):
+        if os.fork() == 0:
+            exit_with_parent(parent_id)
+            with open(log_path, "ab") as log_file:
+                for descriptor in (1, 2):
+                    os.dup2(log_file.fileno(), descriptor)
+            configure_logging(name)
+            own_socket = host_socket
+            break
+    for other_socket in {launcher_socket, *sockets} - {own_socket}:
+        other_socket.close()  # The launcher detects a host's exit by the end of its socket.
+    run_event_loop(_serve_host(config, own_socket))
+
+
+async def _serve_host(config: messages.HostConfig, launcher_socket: socket.socket) -> None:
     """Serve until the launcher closes the socket."""
     retain_freed_memory()
     host = _Host(config)

@@ -16,6 +16,8 @@ class HostConfig(msgspec.Struct):
     replica_addresses: list[tuple[str, int]]
     data_directories: list[str] | None
     device: str
+    forked_hosts: list[tuple[str, int, str]] = []
+    """The name, socket descriptor and log path of each further host that this one starts."""
 
 
 class ActOnClients(Message):

@@ -46,6 +46,9 @@ from gpsl.storage.files import lock_directory, write_file_atomically
 logger = logging.getLogger(__name__)
 
 POLL_INTERVAL_S = 0.2
+MAX_STATUS_INTERVAL_S = 1.0
+STATUS_INTERVAL_FRACTION = 0.03
+"""Of the run's time so far. A status costs a TLS handshake with each replica."""
 STORAGE_ERRORS = (errno.ENOSPC, errno.EDQUOT, errno.EROFS, errno.EIO)
 DEADLOCK_GRACE_S = 10.0
 """How long a run may stay blocked when no fault is due to end. A simulation has no operator to unblock it."""
@@ -219,7 +222,7 @@ class _Launcher:
     async def _wait_until_finished(
         self, cluster: LocalCluster, injector: FaultInjector, firing: asyncio.Task[None]
     ) -> api.RunStatus:
-        unblocked_at = time.monotonic()
+        started_at = unblocked_at = time.monotonic()
         last_progress: object = None
         while True:
             is_done_firing = firing.done() and firing.result() is None
@@ -248,7 +251,8 @@ class _Launcher:
             elif time.monotonic() > injector.get_timetable_cycle_end(unblocked_at) + grace_s:
                 details = "" if status else f": {await cluster.operator.describe_replicas()}"
                 raise GpslError(f"the run cannot continue without an operator: {cause}{details}")
-            await asyncio.sleep(POLL_INTERVAL_S)
+            interval_s = STATUS_INTERVAL_FRACTION * (time.monotonic() - started_at)
+            await asyncio.sleep(min(max(interval_s, POLL_INTERVAL_S), MAX_STATUS_INTERVAL_S))
 
     def _diagnose_blockage(
         self, status: api.ReplicaStatus | None, injector: FaultInjector

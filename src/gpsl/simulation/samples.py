@@ -6,7 +6,12 @@ of the batch that loads it:
 - Its random bits are SplitMix64 outputs at counters that encode the source and index.
 - Every operand is a fixed-point number stored as float64, and no product or sum needs more than 53 bits.
   The matrix products are therefore exact, whichever kernel and summation order BLAS chooses.
+
+`_samples.c` computes the same values for one source, if a C compiler was present at installation.
 """
+
+import ctypes
+import importlib.util
 
 import numpy as np
 from numpy.typing import NDArray
@@ -26,6 +31,9 @@ _LABEL_BITS = 40
 _GOLDEN_GAMMA = 0x9E3779B97F4A7C15
 _SAMPLE_INCREMENT = np.uint64(64 * _GOLDEN_GAMMA % 2**64)  # A sample owns 64 consecutive counters.
 _MIX_MULTIPLIERS = np.uint64(0xBF58476D1CE4E5B9), np.uint64(0x94D049BB133111EB)
+
+_spec = importlib.util.find_spec("gpsl.simulation._samples")
+_library = ctypes.CDLL(_spec.origin) if _spec else None
 
 
 def _round_to_fixed_point(values: NDArray[np.float64], fraction_bits: int) -> NDArray[np.float64]:
@@ -51,11 +59,35 @@ class SampleGenerator:
         cumulative = label_mixes.cumsum(axis=1)
         thresholds = np.ldexp(cumulative / cumulative[:, -1:], _LABEL_BITS).astype(np.int64)
         self._label_thresholds = (thresholds + (np.arange(source_count)[:, None] << _LABEL_BITS)).ravel()
+        tables = (
+            self._noise_projection,
+            self.signal_basis,
+            self._noise_values,
+            self._word_offsets,
+            self._centres,
+        )
+        self._native_tables = b"".join(table.tobytes() for table in tables)
 
     def generate_samples(
         self, sources: int | NDArray[np.int64], indices: NDArray[np.int64]
     ) -> tuple[NDArray[np.float32], NDArray[np.int64]]:
         """Return the inputs and labels at `indices` of one source, or of one source per index."""
+        source_count = len(self._label_thresholds) // self._class_count
+        if not (_library and isinstance(sources, int) and 0 <= sources < source_count and len(indices)):
+            return self._generate_with_numpy(sources, indices)
+        indices = np.ascontiguousarray(indices, np.int64)
+        inputs, labels = np.empty((len(indices), INPUT_SIZE), np.float32), np.empty(len(indices), np.int64)
+        _library.generate_samples(
+            self._native_tables,
+            ctypes.c_void_p(self._label_thresholds.ctypes.data),
+            *map(ctypes.c_int64, (self._class_count, sources, len(indices))),
+            *(ctypes.c_void_p(array.ctypes.data) for array in (indices, inputs, labels)),
+        )
+        return inputs, labels
+
+    def _generate_with_numpy(
+        self, sources: int | NDArray[np.int64], indices: NDArray[np.int64]
+    ) -> tuple[NDArray[np.float32], NDArray[np.int64]]:
         counters = (indices + (sources << _INDEX_BITS)).view(np.uint64) * _SAMPLE_INCREMENT
         words = counters[:, None] + self._word_offsets
         words ^= words >> 30
