@@ -26,7 +26,8 @@ CUTS = {
     "bottleneck_80": {"cut": "layer1", "bottleneck_channels": 80},
     "bottleneck_128": {"cut": "layer1", "bottleneck_channels": 128},
     "stem_bottleneck_80": {"cut": "maxpool", "bottleneck_channels": 80},
-    "stem_bottleneck_128": {"cut": "maxpool", "bottleneck_channels": 128},
+    "conv1_bottleneck_20": {"cut": "conv1", "bottleneck_channels": 20},
+    "stem_bottleneck_48": {"cut": "maxpool", "bottleneck_channels": 48},
 }
 BATCH_SIZE, TEST_BATCH_COUNT = 32, 100
 LEARNING_RATE = 3.5e-4
