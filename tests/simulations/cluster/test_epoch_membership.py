@@ -171,7 +171,7 @@ def test_each_session_repeats_all_withdrawals_of_its_client(monkeypatch):
     invalidated_ranges = []
     monkeypatch.setattr(
         HashWorker,
-        "record_withdrawal",
+        "record_invalidated_range",
         lambda _, invalidated_range: invalidated_ranges.append(invalidated_range),
     )
     run_with_triggers(
