@@ -27,7 +27,11 @@ def describe_speed(status: ReplicaStatus) -> list[str]:
     run, speed = status.run, status.leader and status.leader.speed
     if not (run and run.pipeline and run.phase == "training" and speed):
         return []
-    eta = _format_seconds(estimate_remaining_s(speed, run.pipeline, run.committed_steps))
+    if run.schedule and not run.schedule.trains_client:  # Stored rows have no rounds whose length changes.
+        remaining_s = max(0, speed.length.total_steps - run.committed_steps) / speed.steps_per_second
+    else:
+        remaining_s = estimate_remaining_s(speed, run.pipeline, run.committed_steps)
+    eta = _format_seconds(remaining_s)
     if run.schedule and run.schedule.awaits_verdict:
         eta += f" (+ {_format_seconds(estimate_successor_s(speed, run.pipeline))} if the trial fails)"
     return [format_rate(speed.steps_per_second), f"ETA {eta}"]

@@ -4,6 +4,7 @@ The drawn slots give the next rows exactly. Later ones are estimated in proporti
 samples, so nothing is drawn early. An estimate changes only when a row is requested.
 """
 
+from collections.abc import Iterator
 from typing import NamedTuple
 
 import numpy as np
@@ -38,42 +39,60 @@ def count_rows_to_last_step(run: RunState) -> int | None:
     return max(0, min(last_steps) - run.step_count) * training.batch_size if last_steps else None
 
 
-def plan_targets(
-    run: RunState, row_count: int, first_positions: Array | None = None
-) -> dict[int, list[Target]]:
-    """Return each client's part of the next `row_count` rows of the committed `run`, in training order.
+class UploadPlan:
+    """Each client's part of the next `row_count` rows of the committed `run`.
 
-    `first_positions` has each client's first position of the current epoch that may be in a target.
+    Building it takes only array operations. A client's targets are computed when it may get a request.
     """
-    deviations, targets = 0.0, dict[int, list[Target]]()
-    if (last_row_count := count_rows_to_last_step(run)) is not None and last_row_count < row_count:
-        row_count, deviations = last_row_count, LAST_STEP_DEVIATIONS
-    lead_rows = 0
-    if run.epoch:
-        sampler = run.epoch.sampler
-        remaining_counts = (sampler.sample_counts - sampler.positions) * sampler.is_active
-        lead_rows = int(remaining_counts.sum())
-        counts = _estimate_counts(sampler, remaining_counts, row_count, deviations)
-        starts = (
-            sampler.positions if first_positions is None else np.maximum(first_positions, sampler.positions)
-        )
-        skipped_rows = int(((starts - sampler.positions) * sampler.is_active).sum())
-        columns = starts.tolist(), (sampler.positions + counts).tolist(), remaining_counts.tolist()
-        for client, (start, stop, remaining_count) in enumerate(zip(*columns, strict=True)):
-            if start < stop and (allocation := run.epoch.allocations[client]):
-                is_last = stop == allocation.sample_count or deviations > 0
-                rows_per_rank = lead_rows / remaining_count
-                targets[client] = [
-                    Target(
-                        allocation, start - allocation.head_count, stop, skipped_rows, rows_per_rank, is_last
-                    )
-                ]
-    if lead_rows < row_count:
-        pool_size = run.estimate_pool_size()
-        for client in run.inventories:
-            later_targets = _plan_later_epochs(run, client, lead_rows, row_count, pool_size, deviations)
-            targets.setdefault(client, []).extend(later_targets)
-    return targets
+
+    def __init__(self, run: RunState, row_count: int, first_positions: Array | None = None) -> None:
+        """`first_positions` has each client's first position of the current epoch that may be in a target."""
+        self._run, self._epoch, self._deviations = run, run.epoch, 0.0
+        if (last_row_count := count_rows_to_last_step(run)) is not None and last_row_count < row_count:
+            row_count, self._deviations = last_row_count, LAST_STEP_DEVIATIONS
+        self.row_count = row_count
+        self._pool_size = run.estimate_pool_size()
+        self._epoch_rows = self._skipped_rows = 0
+        self._columns = np.zeros((0, 3), np.int64)
+        """By client, the start and stop of its planned positions, and the rest of its current epoch."""
+        if run.epoch:
+            sampler = run.epoch.sampler
+            remaining_counts = (sampler.sample_counts - sampler.positions) * sampler.is_active
+            self._epoch_rows = int(remaining_counts.sum())
+            counts = _estimate_counts(sampler, remaining_counts, row_count, self._deviations)
+            starts = np.maximum(sampler.positions, 0 if first_positions is None else first_positions)
+            self._skipped_rows = int(((starts - sampler.positions) * sampler.is_active).sum())
+            self._columns = np.column_stack([starts, sampler.positions + counts, remaining_counts])
+
+    def iterate_targets(self, client: int) -> Iterator[Target]:
+        """Yield the targets of `client` in training order.
+
+        Each later epoch begins with the candidates for its head. The one after the run's last has only those.
+        """
+        run, lead_rows, deviations = self._run, self._epoch_rows, self._deviations
+        if self._epoch and (allocation := self._epoch.get_allocation(client)):
+            start, stop, remaining_count = self._columns[client].tolist()
+            if start < stop:
+                start, is_last = (
+                    start - allocation.head_count,
+                    stop == allocation.sample_count or deviations > 0,
+                )
+                yield Target(
+                    allocation, start, stop, self._skipped_rows, lead_rows / remaining_count, is_last
+                )
+        for allocation in run.list_future_allocations(client) if lead_rows < self.row_count else ():
+            if lead_rows >= self.row_count:
+                return
+            for rank in run.get_head_candidate_ranks(client, allocation.epoch):
+                yield Target(allocation, rank, rank + 1, lead_rows, 0, True)
+            mean = allocation.sample_count * (self.row_count - lead_rows) / self._pool_size
+            count = min(round(mean + deviations * mean**0.5), allocation.sample_count)
+            if count and allocation.epoch < run.settings.training.epochs:
+                is_last = count == allocation.sample_count or deviations > 0
+                yield Target(
+                    allocation, 0, count, lead_rows, self._pool_size / allocation.sample_count, is_last
+                )
+            lead_rows += self._pool_size
 
 
 def _estimate_counts(
@@ -87,29 +106,3 @@ def _estimate_counts(
     means = later_counts * ((row_count - counts.sum()) / later_counts.sum())
     estimates: Array = counts + np.minimum(np.rint(means + deviations * np.sqrt(means)), later_counts)
     return estimates.astype(np.int64)
-
-
-def _plan_later_epochs(
-    run: RunState, client: int, lead_rows: int, row_count: int, pool_size: int, deviations: float
-) -> list[Target]:
-    """Return the upload targets of the later epochs.
-
-    Each epoch begins with the candidates for its head. The one after the run's last has only those.
-    """
-    targets = []
-    for allocation in run.list_future_allocations(client):
-        if lead_rows >= row_count:
-            break
-        ranks = run.get_head_candidate_ranks(client, allocation.epoch)
-        head_targets = [Target(allocation, rank, rank + 1, lead_rows, 0, True) for rank in ranks]
-        mean = allocation.sample_count * (row_count - lead_rows) / pool_size
-        count = min(round(mean + deviations * mean**0.5), allocation.sample_count)
-        count *= allocation.epoch < run.settings.training.epochs
-        targets += head_targets
-        if count:
-            is_last = count == allocation.sample_count or deviations > 0
-            targets.append(
-                Target(allocation, 0, count, lead_rows, pool_size / allocation.sample_count, is_last)
-            )
-        lead_rows += pool_size
-    return targets

@@ -9,6 +9,10 @@ from gpsl.replica.coordinator.proposer import Proposer
 
 SCAN_INTERVAL_S = 2.0
 """Between two checks of all clients. One whose upload has advanced is checked in the next tick."""
+SCANNED_CLIENTS_PER_S = 300
+"""More clients lengthen that interval."""
+MAX_CHECKS_PER_TICK = 256
+"""A check takes about 0.1 ms, and thousands of clients may be due at once. The others keep their turn."""
 
 
 class Lookahead:
@@ -29,16 +33,16 @@ class Lookahead:
         self._prefetcher = prefetcher
         self._recorder = recorder
         self._sessions = sessions
-        self._due_clients: set[int] = set()
+        self._due_clients: dict[int, None] = {}
         self._next_scan_at = 0.0
 
     def handle_session_opened(self, client: int) -> None:
         self.validation.cancel_upload(client)
-        self._due_clients.add(client)
+        self._due_clients[client] = None
 
     def handle_transfer_event(self, client: int) -> None:
         self.validation.advance_upload(client)
-        self._due_clients.add(client)
+        self._due_clients[client] = None
 
     def owes_data(self, client: int) -> bool:
         """Return whether the current epoch, or the step that ends it, still needs `client` online."""
@@ -52,11 +56,14 @@ class Lookahead:
         if not self._prefetcher.is_active:
             return
         if now >= self._next_scan_at:
-            self._next_scan_at = now + SCAN_INTERVAL_S
-            self._due_clients.update(range(len(self._state.clients)))
-        clients = [c for c in sorted(self._due_clients - self._run.departures.keys()) if c in self._sessions]
+            client_count = len(self._state.clients)
+            self._next_scan_at = now + max(SCAN_INTERVAL_S, client_count / SCANNED_CLIENTS_PER_S)
+            self._due_clients |= dict.fromkeys(range(client_count))
+        due_clients = [c for c in self._due_clients if c in self._sessions and c not in self._run.departures]
+        clients = sorted(due_clients[:MAX_CHECKS_PER_TICK])
         self._recorder.request_next_inventories(clients, self._prefetcher.has_uploaded_epoch)
-        self._due_clients = {client for client in clients if not self._request_validation_rows(client)}
+        waiting_clients = [client for client in clients if not self._request_validation_rows(client)]
+        self._due_clients = dict.fromkeys(due_clients[MAX_CHECKS_PER_TICK:] + waiting_clients)
 
     def _request_validation_rows(self, client: int) -> bool:
         """Return False if the request must wait for other uploads."""

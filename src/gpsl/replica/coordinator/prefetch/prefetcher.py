@@ -17,7 +17,7 @@ from gpsl.replica.coordinator.membership.sample_reports import SampleReports
 from gpsl.replica.coordinator.membership.sessions import Sessions
 from gpsl.replica.coordinator.prefetch.copier import RowCopier
 from gpsl.replica.coordinator.prefetch.intervals import Interval
-from gpsl.replica.coordinator.prefetch.lead import Target, plan_targets
+from gpsl.replica.coordinator.prefetch.lead import UploadPlan
 from gpsl.replica.coordinator.prefetch.store import RowStore, TransferEvent
 from gpsl.replica.coordinator.prefetch.streams import build_stream_key, get_first_rank
 from gpsl.replica.coordinator.prefetch.uploads import OpenUpload, UploadScheduler
@@ -30,6 +30,10 @@ from gpsl.replica.messages import store_messages as local
 from gpsl.replica.messages.gateway_messages import UnreadableResult
 
 UNKNOWN_ERROR_DETAIL = "unreadable when it was uploaded"
+REVIEW_FRACTION = 1 / 32
+"""All clients are checked for further requests whenever this share of the planned rows has committed."""
+REVIEWED_CLIENTS_PER_TICK = 128
+"""In between, this many are checked in turn, since the store's free space and its peers change too."""
 
 
 class Leader(Protocol):
@@ -55,8 +59,11 @@ class Prefetcher:
         self._weights = WeightsCache(run, weight_bytes, leader.environment.read_blob)
         self._feeder = WindowFeeder(run, store, self._weights, leader.environment)
         self.final_weights: RowWeights | None = None
-        self._targets: dict[int, list[Target]] = {}
+        self._plan: UploadPlan | None = None
         self._planned_state: object = None
+        self._prune_count = store.prune_count
+        self._reviewed_step = self._next_reviewed_client = 0
+        self._inventory_counts: dict[int, int] = {}
         self._loss_count = store.loss_count
         self._tick_time = leader.environment.get_time()
         self._due_clients: set[int] = set()
@@ -128,6 +135,8 @@ class Prefetcher:
 
     def handle_tick(self) -> None:
         self._due_clients |= self._uploads.take_retrying_clients()
+        if self._plan:
+            self._review_clients()
         windows, now = self._list_unfilled_windows(), self._leader.environment.get_time()
         for window in windows:  # A peer may have become a source, or ceased to be one.
             self._due_clients |= window.missing_clients
@@ -189,7 +198,7 @@ class Prefetcher:
             if window.stored_rows.is_ready_to_fill:
                 self._feeder.fill_window(window)
         if not self._run.is_finished:  # The rechecks need `final_weights` during a pause too.
-            self._update_targets()
+            self._update_plan()
         if may_request_rows:
             self._request_rows(windows)
         if pipeline:
@@ -208,23 +217,44 @@ class Prefetcher:
             for window in self._list_unfilled_windows():
                 window.stored_rows.discard_plan()
 
-    def _update_targets(self) -> None:
+    def _review_clients(self) -> None:
+        """Check the clients with a new inventory, and the next `REVIEWED_CLIENTS_PER_TICK` of all."""
+        counts = {client: len(inventories) for client, inventories in self._run.inventories.items()}
+        self._due_clients.update(client for client, _ in counts.items() - self._inventory_counts.items())
+        start, client_count = self._next_reviewed_client, self._count_clients()
+        stop = min(start + REVIEWED_CLIENTS_PER_TICK, client_count)
+        self._due_clients.update(range(start, stop))
+        self._inventory_counts, self._next_reviewed_client = counts, stop if stop < client_count else 0
+
+    def _count_clients(self) -> int:
+        return 1 + max((*self._run.max_sample_counts, *self._run.inventories), default=-1)
+
+    def _update_plan(self) -> None:
         run, store, pipeline = self._run, self.store, self._leader.pipeline
-        if (state := (store.prune_count, has_final_weights(run))) == self._planned_state:
+        state = has_final_weights(run), run.epoch and run.epoch.index, run.pause_step, len(run.departures)
+        if (state, store.prune_count) == (self._planned_state, self._prune_count):
             return
-        self._planned_state, self.final_weights = state, self._weights.load_final_weights(run)
-        self._targets = {}
+        previous_weights, self.final_weights = self.final_weights, self._weights.load_final_weights(run)
+        self._plan = None
         if self.final_weights:
             positions = self._feeder.get_earlier_end(self.final_weights)
-            self._targets = plan_targets(run, store.count_capacity_rows(), positions)
-        self._due_clients.update(self._targets)
+            self._plan = UploadPlan(run, store.count_capacity_rows(), positions)
+        committed_rows = (run.step_count - self._reviewed_step) * run.settings.training.batch_size
+        if self._plan and (
+            state != self._planned_state
+            or previous_weights is None
+            or committed_rows >= REVIEW_FRACTION * self._plan.row_count
+        ):
+            self._reviewed_step = run.step_count
+            self._due_clients.update(range(self._count_clients()))
+        self._planned_state, self._prune_count = state, store.prune_count
         all_rows = (window.stored_rows for window in pipeline.windows.values()) if pipeline else ()
         window_ids = {rows.weights.weights_id for rows in all_rows if rows.has_plan}
         store.select_weights(self.final_weights.weights_id if self.final_weights else b"", window_ids)
 
     def _request_rows(self, windows: list[Window]) -> None:
         leader, clients, self._due_clients = self._leader, self._due_clients, set()
-        for client in sorted(clients) if windows or self._targets else ():
+        for client in sorted(clients) if windows or self._plan else ():
             for window in windows:
                 for run in window.stored_rows.list_runs(client) if client in window.missing_clients else ():
                     self.copier.fetch_required_blocks(*run)
@@ -233,7 +263,8 @@ class Prefetcher:
                     if client in (rows := window.stored_rows).missing_clients:
                         runs = rows.list_runs(client)
                         self._uploads.request_required_rows(client, runs, rows.weights, window.spec.window)
-                if self.final_weights and (targets := self._targets.get(client)):
+                if self.final_weights and self._plan:
+                    targets = self._plan.iterate_targets(client)
                     self._uploads.request_target_rows(client, targets, self.final_weights)
         self._uploads.send_requests()
 

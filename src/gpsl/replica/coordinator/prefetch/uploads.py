@@ -9,8 +9,9 @@ Rules:
 """
 
 import dataclasses
+import itertools
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
 from gpsl.ledger.commands import Allocation
@@ -22,7 +23,7 @@ from gpsl.replica.coordinator.prefetch.copier import RowCopier
 from gpsl.replica.coordinator.prefetch.lead import Target
 from gpsl.replica.coordinator.prefetch.store import RowStore, Transfer, TransferEvent
 from gpsl.replica.coordinator.prefetch.stored_rows import BlockRun
-from gpsl.replica.coordinator.prefetch.streams import build_stream_key, find_allocation
+from gpsl.replica.coordinator.prefetch.streams import Stream, build_stream_key, find_allocation
 from gpsl.replica.coordinator.prefetch.weights import RowWeights
 from gpsl.replica.messages import store_messages as local
 
@@ -126,17 +127,16 @@ class UploadScheduler:
                     blocks = BlockRun(stream, first_block, min(first_block + max_blocks, gap_stop))
                     self._add_request(blocks, allocation, weights, window, is_required=True)
 
-    def request_target_rows(self, client: int, targets: list[Target], weights: RowWeights) -> None:
+    def request_target_rows(self, client: int, targets: Iterable[Target], weights: RowWeights) -> None:
         run, session, block_format = self._run, self._states[client], self._store.block_format
-        if session.retry_time or session.has_failed_required_rows:
+        if (
+            session.retry_time
+            or session.has_failed_required_rows
+            or session.ahead_count >= MAX_AHEAD_REQUESTS
+        ):
             return
         window_rows = (run.schedule.window_steps if run.schedule else 1) * run.settings.training.batch_size
-        free_blocks = self._store.count_free_bytes() // block_format.stored_bytes
-        for target in targets:
-            allocation = target.allocation
-            stream = self._store.open_stream(
-                build_stream_key(client, allocation, weights.weights_id), allocation
-            )
+        for target, stream in self._iterate_open_targets(client, targets, weights):
             first_block = max(target.start // block_format.row_count, stream.first_block)
             stop_block = block_format.count_blocks(target.stop)
             earlier_blocks = block_format.count_blocks(int(target.lead_rows / max(target.rows_per_rank, 1)))
@@ -148,23 +148,36 @@ class UploadScheduler:
                 min_blocks = min(max_blocks, REFILL_FRACTION * (stop_block - first_block))
                 if stop == stop_block and not target.is_last and stop - start < min_blocks:
                     return
-                stop = start + min(
-                    stop - start, max_blocks, earlier_blocks + start - first_block + 1, free_blocks
-                )
+                free_blocks = self._store.count_free_bytes() // block_format.stored_bytes
+                lead_blocks = earlier_blocks + start - first_block
+                stop = start + min(stop - start, max_blocks, lead_blocks + 1, free_blocks)
                 if stop <= start or session.ahead_count >= MAX_AHEAD_REQUESTS:
                     return
                 lead_rows = (start - first_block) * block_format.row_count * target.rows_per_rank
                 window = run.window_count + int(target.lead_rows + lead_rows) // window_rows
-                self._add_request(
-                    BlockRun(stream, start, stop), allocation, weights, window, is_required=False
-                )
-                free_blocks -= stop - start
+                blocks = BlockRun(stream, start, stop)
+                self._add_request(blocks, target.allocation, weights, window, is_required=False)
 
     def send_requests(self) -> None:
         while self._batches:
             gateway, batches = self._batches.popitem()
             for batch in batches:
                 self._environment.send_to_gateway(gateway, batch)
+
+    def _iterate_open_targets(
+        self, client: int, targets: Iterable[Target], weights: RowWeights
+    ) -> Iterator[tuple[Target, Stream]]:
+        """Yield each target that has an unreserved block, with its stream."""
+        block_rows = self._store.block_format.row_count
+        for _, group in itertools.groupby(targets, lambda target: target.allocation.epoch):
+            stream = None
+            for target in group:
+                stream = stream or self._store.open_stream(
+                    build_stream_key(client, target.allocation, weights.weights_id), target.allocation
+                )
+                first_block = max(target.start // block_rows, stream.first_block)
+                if stream.reserved.find_next_gap(first_block) * block_rows < target.stop:
+                    yield target, stream
 
     def _compute_request_bytes(self, target: Target) -> int:
         """Half of the bytes in transit are shared equally, and half in proportion to the clients' rows."""
