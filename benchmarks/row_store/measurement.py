@@ -143,7 +143,6 @@ def summarize_run(records, commit_times, samples, batch_size, loss):
     commits = [(time, steps) for steps, time in commit_times.items() if not loss or time < loss[1]]
     peak_bytes = max(sample.prefetch.disk_bytes for sample in samples)
     growth = list(itertools.takewhile(lambda s: s.prefetch.disk_bytes < FULL_FRACTION * peak_bytes, samples))
-    growth = [sample for sample in growth if sample.step_count]
     result = {
         "row_bytes": row_bytes,
         "window_steps": max(step_count for _, step_count in windows),
