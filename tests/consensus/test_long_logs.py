@@ -70,3 +70,17 @@ def test_corrupt_old_blob_is_found_in_the_background(replica_count):
         assert f"{digest.hex()} is corrupt or missing; no other replica exists" in node.process.status.problem
     else:
         assert load_blob(node.file_system, digest) == CONTENTS[0]
+
+
+def test_status_is_not_current_while_the_application_lags():
+    cluster = Scenario(3, limits=LIMITS)
+    cluster.commit(b"first")
+    process = cluster.nodes[1].process
+    process.can_send_output = lambda: False
+    for number in range(10):
+        cluster.commit(b"%d" % number)
+    cluster.run_for(1)
+    assert not process.status.is_current
+    del process.can_send_output
+    cluster.run_for(1)
+    assert process.status.is_current

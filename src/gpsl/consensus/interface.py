@@ -146,6 +146,13 @@ class ConsensusStatus(Message):
     """Why this replica cannot participate, and what the operator can do; empty if it can."""
     has_diverged: bool = False
     """The delivered entries belong to another history than the cluster's."""
+    is_replaying: bool = False
+    """More than `Limits.max_unapplied_entries` committed entries have yet to be delivered."""
+
+    @property
+    def is_current(self) -> bool:
+        """Whether the delivered entries are all committed ones, except for the most recent."""
+        return self.role != "recovering" and not self.is_replaying
 
 
 class ReplicasChanged(Message):

@@ -252,15 +252,16 @@ class Replica:
 
     def get_status(self) -> ConsensusStatus:
         raft, problem = self.raft, self._describe_problem()
+        is_replaying = self._is_replaying(self._delivered_index)
         if raft.leader is not None:
             if (self._delivered_index or 0) >= raft.leader.first_index:
                 return ConsensusStatus("leader", raft.term, raft.leader_id, problem)
-            return ConsensusStatus("candidate", raft.term, None, problem)
+            return ConsensusStatus("candidate", raft.term, None, problem, is_replaying=is_replaying)
         if raft.recovery is not None:
             return ConsensusStatus("recovering", raft.term, raft.leader_id, problem, raft.has_diverged)
-        return ConsensusStatus(
-            "candidate" if raft.is_candidate() else "follower", raft.term, raft.leader_id, problem
-        )
+        if raft.is_candidate():
+            return ConsensusStatus("candidate", raft.term, raft.leader_id, problem, is_replaying=is_replaying)
+        return ConsensusStatus("follower", raft.term, raft.leader_id, problem, is_replaying=is_replaying)
 
     def _update_peers(self) -> None:
         committed, latest = replica_sets = self.committed_replicas, self.log.replicas
@@ -309,9 +310,10 @@ class Replica:
 
     def _describe_replay(self) -> str:
         """A replaying replica campaigns late. If only its log can win, it then transfers its leadership."""
-        applied_index = self._health.applied_index
-        min_index = self.log.commit_index - self.log.limits.max_unapplied_entries
-        return "" if applied_index is None or applied_index >= min_index else "it is still replaying the log"
+        return "it is still replaying the log" if self._is_replaying(self._health.applied_index) else ""
+
+    def _is_replaying(self, index: int | None) -> bool:
+        return index is not None and index < self.log.commit_index - self.log.limits.max_unapplied_entries
 
     def _is_health_current(self) -> bool:
         """A replica that a change adds must have applied that change, and so every entry before it."""

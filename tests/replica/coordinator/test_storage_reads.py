@@ -73,3 +73,13 @@ def test_failed_blob_read_is_reported_to_the_consensus_process(tmp_path):
     environment.send_to_consensus.assert_called_with(VerifyBlob(DIGEST))
     ((reply,),) = (call.args for call in peer.channel.send.call_args_list)
     assert "is corrupt" in reply.detail
+
+
+def test_roster_is_current_only_after_recovery_and_replay():
+    environment, flags = Mock(gateway_count=1), []
+    coordinator = Coordinator(0, ClusterState(), [], environment)
+    for role, is_replaying in (("recovering", False), ("follower", True), ("follower", False)):
+        coordinator.handle_consensus_output(ConsensusStatus(role, 1, 1, is_replaying=is_replaying))
+        coordinator.process_changes()
+        flags.append(environment.send_to_gateway.call_args.args[1].is_current)
+    assert flags == [False, False, True]

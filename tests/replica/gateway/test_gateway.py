@@ -215,3 +215,15 @@ def test_unknown_request_of_a_newer_operator_is_refused_with_a_code(gateway):
     for message in (wire.HELLO, UnknownMessage("AddedRequest")):
         gateway.handle_peer_message(peer, message)
     assert [refusal.code for refusal in peer.channel.messages] == [error_codes.PEER_TOO_NEW]
+
+
+def test_replaying_replica_refuses_an_unknown_certificate_only_after_its_replay():
+    gateway, clients = Gateway(lambda _: None, build_chain, MemoryArena()), [ClientEntry("0", [1])]
+    gateway.handle_command(local.Roster(clients, 300.0, is_current=False))
+    revoked, later, unknown = (connect_client(gateway, wire.Heartbeat(), name) for name in "012")
+    assert (later.state, later.messages) == (unknown.state, unknown.messages) == ("open", [])
+    clients = [ClientEntry("0", []), ClientEntry("1", [1])]
+    gateway.handle_command(local.Roster(clients, 300.0, is_current=False))
+    assert (revoked.state, later.messages, unknown.state) == ("closed", [wire.Admission(1, None)], "open")
+    gateway.handle_command(local.Roster(clients, 300.0))
+    assert (later.state, unknown.state) == ("open", "closed")

@@ -5,7 +5,6 @@ current. The leader also proposes. The caller passes in events, and calls `proce
 each batch of them.
 """
 
-import functools
 import logging
 from collections import Counter
 
@@ -47,6 +46,7 @@ logger = logging.getLogger(__name__)
 event_logger = logging.getLogger("gpsl.events")
 
 TICK_INTERVAL_S = 0.2
+_RESULT_TYPES = local.ForwardResult, local.BackwardResult
 
 
 class Coordinator:
@@ -132,7 +132,9 @@ class Coordinator:
     def handle_gateway_events(self, gateway: int, events: list[local.GatewayEvent]) -> None:
         self.health.gateways[gateway].message_count += 1
         for event in events:
-            if isinstance(event, local.FromOperator):
+            if isinstance(event, _RESULT_TYPES):  # The most frequent ones skip the other tests.
+                self._handle_session_event(gateway, event)
+            elif isinstance(event, local.FromOperator):
                 self.operator_requests.admit_request(
                     (gateway, event.connection_id), event.operator, event.request
                 )
@@ -154,9 +156,7 @@ class Coordinator:
             elif isinstance(event, local.RevocationsReported):
                 self._handle_reported_revocations(event.revocations)
             else:
-                self.leadership.call_run_leader(
-                    functools.partial(handle_session_event, gateway=gateway, event=event)
-                )
+                self._handle_session_event(gateway, event)
 
     def handle_tick(self) -> None:
         self.spans.handle_tick()
@@ -211,6 +211,7 @@ class Coordinator:
             revocations = tuple(self.state.revocations[-MAX_SIGNED_REVOCATIONS:])
             clients = self.certificates.get_clients(self.state)
             roster = local.Roster(clients, settings.cluster.departure_timeout_s, self.replicas, revocations)
+            roster.is_current = self.consensus_status.is_current
             broadcast_command(self._environment, roster)
             self.certificates.store_revocations(revocations)
         if run and run.run_id != self.task.run_id:
@@ -273,6 +274,9 @@ class Coordinator:
             not (self.task.is_ready or self.task.prepare_error),
             tuple(start.run_id.hex() for start in state.queued_runs),
         )
+
+    def _handle_session_event(self, gateway: int, event: local.SessionEvent) -> None:
+        self.leadership.call_run_leader(lambda leader: handle_session_event(leader, gateway, event))
 
     def _handle_store_event(self, event: store_messages.StoreEvent) -> None:
         if isinstance(event, store_messages.InventoryReceived):
@@ -338,6 +342,7 @@ class Coordinator:
             != self.consensus_status
         ):
             logger.info("%s in term %d%s", output.role, output.term, output.problem and f": {output.problem}")
+        self._is_roster_stale |= output.is_current != self.consensus_status.is_current
         self.consensus_status = output
         if self.leadership.proposer and (
             output.role != "leader" or output.term != self.leadership.proposer.term

@@ -375,7 +375,10 @@ class Gateway:
         if peer.identity.role != "client" or not self._roster.clients:
             return  # A client waits until this replica has applied the roster.
         if (client := self._find_client(peer.identity)) is None:
-            self._refuse_peer(peer, f"the certificate of {peer.identity.name!r} is revoked or not registered")
+            if self._roster.is_current or peer.client is not None:
+                self._refuse_peer(
+                    peer, f"the certificate of {peer.identity.name!r} is revoked or not registered"
+                )
         elif peer.client is None:
             peer.client = client
             self._admitted_clients.add(client)

@@ -24,6 +24,8 @@ class Roster(Message):
     replicas: ReplicaSet | None = None
     revocations: tuple[Revocation, ...] = ()
     """The latest committed ones, oldest first."""
+    is_current: bool = True
+    """False while the replica catches up. A later entry may then register an unknown certificate."""
 
 
 class Leadership(Message):
