@@ -141,12 +141,13 @@ class Deployment(contextlib.ExitStack):
     def read_log(self, node):
         return (self.directory / f"{node}.log").read_text()
 
-    def start_replica(self, index):
+    def start_replica(self, index, *options):
         self._start_node(
             index,
             "coordinator",
             *("--bundle", self.bundles / "replicas" / str(index), "--listen-host", LOOPBACK),
             *("--metrics", f"{LOOPBACK}:{self.metrics_ports[index]}"),
+            *options,
         )
 
     def start_client(self, name, *options):

@@ -40,6 +40,7 @@ class DeliveredTask(gpsl.Task):
 POLICIES = {
     "approving": 'task_source = "approved"',
     "limiting": 'task_source = "signed"\nmax_values_per_sample = 6\nmax_mbit_per_s = 100',
+    "slow": 'task_source = "signed"\nmax_mbit_per_s = 8',
 }
 LARGE_FILE = random.Random(0).randbytes(3 * 2**20)
 
@@ -86,7 +87,7 @@ def list_extracted_files(deployment, node):
 
 @pytest.mark.slow
 def test_two_tasks_are_delivered_approved_and_trained_through_a_leader_kill(tmp_path):
-    with Deployment(tmp_path, 3, list(POLICIES)) as deployment:
+    with Deployment(tmp_path, 3, names := ["approving", "limiting"]) as deployment:
         run_operator = deployment.run_operator
         clinic_options = (
             *("--bundle", deployment.bundles / "clients" / "approving"),
@@ -99,7 +100,7 @@ def test_two_tasks_are_delivered_approved_and_trained_through_a_leader_kill(tmp_
 
         for replica in range(3):
             deployment.start_replica(replica)
-        for name in POLICIES:
+        for name in names:
             start_client(deployment, name)
         for module_name in ("first", "second"):
             write_task(tmp_path, module_name)
@@ -134,7 +135,7 @@ def test_two_tasks_are_delivered_approved_and_trained_through_a_leader_kill(tmp_
         assert not package["is_approved"], "the approval of another [task] table applies"
         run_gpsl("package", "approve", package["package_id"], *clinic_options)
         assert "finished, step 6" in run_operator("run", "wait").stdout
-        for node in (deployment.wait_for_leader(), *POLICIES):
+        for node in (deployment.wait_for_leader(), *names):
             assert list_extracted_files(deployment, node) == ["second.bin", "second.py"]
 
         deployment.start_replica(killed_replica)
@@ -184,3 +185,28 @@ def test_missing_dependency_is_named_and_a_run_outlasts_its_ca(tmp_path, monkeyp
         deployment.terminate_nodes("limiting")
         start_client(deployment, "limiting", format_hours(timedelta(seconds=8)))
         assert "finished, step 3" in run_operator("run", "wait").stdout
+
+
+@pytest.mark.slow
+def test_local_task_runs_no_delivered_code_and_a_policy_limits_the_download(tmp_path, monkeypatch):
+    write_task(tmp_path, "first")
+    write_task(tmp_path / "installed", "first")
+    with Deployment(tmp_path, 1, ["slow"]) as deployment:
+        start_client(deployment, "slow")
+        monkeypatch.setattr("tests.cli.harness.REPOSITORY_ROOT", tmp_path / "installed" / "first")
+        deployment.start_replica(0, "--local-task")
+        deployment.wait_for_leader()
+        options = *list_task_options(deployment, "first", 4), "--no-check", "--wait"
+        assert "finished, step 3" in deployment.run_operator("run", "start", *options).stdout
+        assert list_extracted_files(deployment, 0) == []
+        assert list_extracted_files(deployment, "slow") == ["first.bin", "first.py"]
+
+        state_directory = deployment.get_state_directory("slow")
+        (archive_path,) = (path for path in state_directory.glob("package/*") if not path.suffix)
+        download_s = archive_path.stat().st_mtime - (state_directory / "signing-time").stat().st_mtime
+        assert download_s > 0.9 * 8 * len(LARGE_FILE) / 8e6
+
+        (tmp_path / "installed" / "first" / "files" / "scale.txt").unlink()
+        export = "export", "--output", tmp_path / "model", "--bundle", deployment.bundles / "operator"
+        run_gpsl_process(*export)
+        assert "scale.txt" in run_gpsl_process(*export, "--local-task", exit_code=1).stderr

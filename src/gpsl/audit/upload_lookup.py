@@ -37,7 +37,8 @@ class SampleUpload(msgspec.Struct, frozen=True):
     def __str__(self) -> str:
         outcomes = {
             "trained": f"was used in one of steps {self.after_step + 1} to {self.by_step}",
-            "untrained": f"was not used up to step {self.after_step}, the last reported to this client",
+            "untrained": f"was not used up to step {self.after_step}, the last reported to this client; "
+            "a later step may have used it",
             "withdrawn": "was withdrawn or dropped before its step",
         }
         return f"was uploaded in run {self.run_id}, epoch {self.epoch}, and {outcomes[self.state]}"

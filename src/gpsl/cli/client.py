@@ -103,7 +103,7 @@ def run_client(
         task or bundle.task,
         state_dir,
         records_dir or state_dir / RECORDS_DIRECTORY_NAME,
-        max_mbit_per_s=max_mbit_per_s,
+        max_mbit_per_s=min(filter(None, (max_mbit_per_s, policy.max_mbit_per_s)), default=None),
         policy=policy,
     )
     configure_logging("client")

@@ -30,6 +30,7 @@ from gpsl.model.task_modules import TASK_MODULES
 from gpsl.processes import exit_with_parent
 from gpsl.protocol import client_messages as wire
 from gpsl.release import RELEASE
+from gpsl.sampling.permutation import INDEX_DTYPE
 from gpsl.settings import RunSettings
 from gpsl.storage.files import create_directory, lock_directory
 from gpsl.transport.bandwidth import BandwidthLimiter
@@ -61,6 +62,7 @@ class _LoggingRunner(ClientRunner):
     """Logs the client's progress, as the messages to the leader show it."""
 
     _next_progress_at = 0.0
+    _uploaded_row_count = 0
 
     def send(self, replica: int, message: wire.ClientMessage) -> None:
         super().send(replica, message)
@@ -78,6 +80,11 @@ class _LoggingRunner(ClientRunner):
             case wire.ForwardReply() if time.monotonic() >= self._next_progress_at:
                 self._next_progress_at = time.monotonic() + PROGRESS_LOG_INTERVAL_S
                 logger.info("sent the activations of window %d", message.request_key.window)
+            case wire.RowPart():
+                self._uploaded_row_count += len(message.indices) // INDEX_DTYPE.itemsize
+                if time.monotonic() >= self._next_progress_at:
+                    self._next_progress_at = time.monotonic() + PROGRESS_LOG_INTERVAL_S
+                    logger.info("uploading rows: %d since this process started", self._uploaded_row_count)
 
     async def report_outages(self) -> None:
         """A client cannot distinguish an outage from a cluster whose replicas have all been replaced."""
@@ -297,8 +304,7 @@ def _lock_state_directory(config: ClientConfig, process: ProcessContext, stack: 
 
 
 def _start_runner(config: ClientConfig, process: ProcessContext, stack: ExitStack) -> _SingleRunRunner:
-    max_mbit_per_s = min(filter(None, (config.max_mbit_per_s, config.policy.max_mbit_per_s)), default=None)
-    limiter = BandwidthLimiter(max_mbit_per_s) if max_mbit_per_s else None
+    limiter = BandwidthLimiter(config.max_mbit_per_s) if config.max_mbit_per_s else None
     connector = Connector(uses_proxy=True, limiter=limiter)
     for address in config.replicas.get_client_addresses().values():
         connector.select_proxy(address)  # An invalid setting ends the client before it dials.
