@@ -181,6 +181,25 @@ class RunSettings(Table, frozen=True):
     """Set by `gpsl run start --task-dir`."""
     name: str | None = None
     """Set by `gpsl run start --name`. Only the run that replaces an abandoned one has the same name."""
+    is_evaluation: bool = False
+    """Set by `gpsl evaluate`. The run validates its initial weights, and ends without a step."""
+    weights_run_id: bytes = b""
+    """The run of which the initial weights are an export, if the operator knows it."""
+
+    def disable_training(self) -> "RunSettings":
+        """Return the settings of an evaluation, without those that store rows or alter the weights."""
+        training = msgspec.structs.replace(
+            self.training,
+            window_steps=1,
+            pipeline_depth=1,
+            automatic_schedule=False,
+            trial=False,
+            max_prefetch_bytes=0,
+            early_stopping_metric=None,
+            ema_decay=0.0,
+        )
+        cluster = msgspec.structs.replace(self.cluster, deferral_timeout_s=None)
+        return msgspec.structs.replace(self, training=training, cluster=cluster, is_evaluation=True)
 
     def derive_successor(self) -> "RunSettings":
         """Return the settings of the run that replaces this one if it is abandoned, with another order."""

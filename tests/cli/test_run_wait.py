@@ -5,7 +5,7 @@ from unittest import mock
 import pytest
 import uvloop
 
-from gpsl.cli.run import _wait_for_run
+from gpsl.cli.run_wait import follow_run
 from gpsl.deployment.operator import NoLeaderError, Operator
 from gpsl.errors import GpslError
 from gpsl.ledger.epoch_loss import EpochLoss
@@ -43,7 +43,7 @@ def wait_for_past_run(is_interrupted):
         epoch_losses=[LOSS],
         step_count=9,
     )
-    _wait_for_run(build_operator([build_status("02")] * 2, [api.RunList([run])]), "01", None)
+    follow_run(build_operator([build_status("02")] * 2, [api.RunList([run])]), "01", None)
 
 
 def test_wait_reports_a_run_that_ended_before_the_next_one_started(capsys):
@@ -74,12 +74,12 @@ def test_wait_fails_once_other_task_code_blocks_the_run(problem, blocked_reason,
     stopped_status.run.phase = "stopped"
     operator = build_operator([*[status] * 5, stopped_status], [])
     with pytest.raises(GpslError, match=f"client a blocks .*: {problem}" if is_final else "was stopped"):
-        _wait_for_run(operator, "01", None)
+        follow_run(operator, "01", None)
 
 
 def test_wait_gives_up_without_a_leader():
     with pytest.raises(NoLeaderError):
-        _wait_for_run(build_operator([build_status("01"), *[None] * 30], []), "01", None)
+        follow_run(build_operator([build_status("01"), *[None] * 30], []), "01", None)
 
 
 def test_repeated_request_names_the_run_of_its_first_attempt():

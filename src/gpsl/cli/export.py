@@ -17,8 +17,9 @@ from gpsl.cli.common import (
     resolve_output_file,
     select_started_run,
 )
+from gpsl.cli.export_records import record_export
 from gpsl.cli.metrics import fetch_evaluations
-from gpsl.cli.run_package import fetch_signed_archive, install_temporarily
+from gpsl.cli.run_package import fetch_signed_archive
 from gpsl.errors import ConfigurationError, GpslError, TaskError
 
 if TYPE_CHECKING:
@@ -26,6 +27,7 @@ if TYPE_CHECKING:
     from gpsl.ledger.commands import RecordEvaluation
     from gpsl.ledger.run_state import Checkpoint
     from gpsl.ledger.state import PastRun
+    from gpsl.protocol.operator_messages import RunList
 
 
 def run_export(
@@ -49,6 +51,7 @@ def run_export(
     ] = False,
 ) -> None:
     """Write committed weights, under the keys that the Task's export_state_dict returns."""
+    from gpsl.deployment.packages.archive import install_temporarily
     from gpsl.processes import run_event_loop
 
     target = resolve_output_file(output)
@@ -61,11 +64,12 @@ def run_export(
     with contextlib.ExitStack() as stack:
         if run.settings.package and not (is_prefixed or uses_local_task):
             archive = fetch_signed_archive(operator, run.settings, bundle)
-            stack.enter_context(install_temporarily(archive, run.settings))
+            stack.enter_context(install_temporarily(archive, run.settings.training.task))
         try:
             _write_weights(run, checkpoint, state, target, is_prefixed, allows_changed_task)
         except OSError as error:
             raise GpslError(f"cannot write --output {output}: {error.strerror}") from error
+    record_export(bundle, target, run.run_id)
     print_lines(f"Wrote step {checkpoint.step:,} of run {run.run_id.hex()} to {output}")
     if run.abandonment:
         print_lines(f"Warning: {run.abandonment}", to_stderr=True)
@@ -79,9 +83,12 @@ def _write_weights(
     is_prefixed: bool,
     allows_changed_task: bool,
 ) -> None:
+    import torch
+
     from gpsl.model.export import export_weights
     from gpsl.model.loading import load_task
 
+    torch.set_num_threads(1)  # More threads are far slower on busy cores.
     try:
         task = None if is_prefixed else load_task(run.settings)
     except TaskError as error:
@@ -111,7 +118,7 @@ async def fetch_state(
     from gpsl.deployment.operator import RequestFailedError
     from gpsl.protocol import operator_messages as api
 
-    run = select_started_run(await operator.call_leader(api.ListRuns(), api.RunList), run_prefix)
+    run = _select_trained_run(await operator.call_leader(api.ListRuns(), api.RunList), run_prefix)
     checkpoint = _select_checkpoint(run, step)
     if step is None:
         with contextlib.suppress(RequestFailedError):  # It is a past run, or the leader's copy is corrupt.
@@ -132,7 +139,7 @@ def _find_best_step(operator: "Operator", run_prefix: str, metric: str) -> tuple
     from gpsl.protocol import operator_messages as api
 
     goal = MetricGoal.parse(metric)
-    run = select_started_run(call_leader(operator, api.ListRuns(), api.RunList), run_prefix)
+    run = _select_trained_run(call_leader(operator, api.ListRuns(), api.RunList), run_prefix)
     kept_steps = {checkpoint.step for checkpoint in run.checkpoints}
     evaluations = {e.step: e for e in fetch_evaluations(operator, run.run_id, is_single_code=True)}
     candidates = [e for _, e in sorted(evaluations.items()) if goal.get_score(e) is not None]
@@ -191,6 +198,12 @@ def _find_best_step(operator: "Operator", run_prefix: str, metric: str) -> tuple
             to_stderr=True,
         )
     return run.run_id.hex(), best.step
+
+
+def _select_trained_run(run_list: "RunList", prefix: str) -> "PastRun":
+    """The default is the last run that `gpsl evaluate` has not started."""
+    trained_ids = [run.run_id.hex() for run in run_list.runs if not run.settings.is_evaluation]
+    return select_started_run(run_list, prefix or next(reversed(trained_ids), ""))
 
 
 def _select_checkpoint(run: "PastRun", step: int | None) -> "Checkpoint":

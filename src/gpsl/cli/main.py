@@ -13,10 +13,12 @@ from gpsl.cli import clients, coordinator, package, replicas, run
 from gpsl.cli.audit import run_audit, write_report
 from gpsl.cli.client import run_client
 from gpsl.cli.common import print_lines
+from gpsl.cli.evaluate import run_evaluate
 from gpsl.cli.export import run_export
 from gpsl.cli.init import run_init
 from gpsl.cli.plan import run_plan
 from gpsl.cli.reissue import run_reissue
+from gpsl.cli.run_start import start_run
 from gpsl.cli.simulate import run_simulate
 from gpsl.cli.status import run_status
 from gpsl.cli.tune import run_tune
@@ -44,6 +46,7 @@ app.add_typer(package.app, name="package")
 app.add_typer(clients.app, name="clients")
 app.add_typer(run.app, name="run")
 app.command("status")(run_status)
+app.command("evaluate")(run_evaluate)
 app.command("export")(run_export)
 app.command("audit")(run_audit)
 app.command("report")(write_report)
@@ -66,8 +69,9 @@ _TASK_COMMANDS = (
     run_plan,
     run_tune,
     run_client,
+    run_evaluate,
     run_export,
-    run.start_run,
+    start_run,
     package.check_package,
     coordinator.run_coordinator,
 )

@@ -59,9 +59,14 @@ def show_metrics(
             print_json([_build_document(run_id, entry, names) for entry in history])
         else:
             print_lines(*_format_history(history, client))
-    elif evaluation.error:
+    else:
+        print_evaluation(run_id, evaluation, names, is_json)
+
+
+def print_evaluation(run_id: bytes, evaluation: "RecordEvaluation", names: list[str], is_json: bool) -> None:
+    if evaluation.error:
         raise GpslError(f"the evaluation of step {evaluation.step} failed: {evaluation.error}")
-    elif is_json:
+    if is_json:
         print_json(_build_document(run_id, evaluation, names))
     else:
         print_lines(*_format_evaluation(evaluation, names))
@@ -118,7 +123,9 @@ def _build_document(run_id: bytes, evaluation: "RecordEvaluation", names: list[s
 def _format_evaluation(evaluation: "RecordEvaluation", names: list[str]) -> Iterator[str]:
     rows = [("(pooled)", evaluation.sample_count, evaluation.metrics)]
     rows += [(names[row.client], row.sample_count, row.metrics) for row in evaluation.clients]
-    yield f"Validation of step {evaluation.step:,}"
+    yield (
+        f"Validation of step {evaluation.step:,}" if evaluation.step else "Validation of the initial weights"
+    )
     yield from _format_rows("CLIENT", rows)
     if missing_names := "; ".join(names[client] for client in evaluation.missing_clients):
         yield f"Departed or not answering, so missing or incomplete: {missing_names}"

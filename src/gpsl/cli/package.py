@@ -11,7 +11,7 @@ import typer
 
 from gpsl.cli.client import check_client
 from gpsl.cli.common import JsonOption, format_table, print_json, print_lines
-from gpsl.cli.run_package import install_temporarily, write_archive_files
+from gpsl.cli.run_package import write_archive_files
 from gpsl.errors import ConfigurationError, GpslError
 
 if TYPE_CHECKING:
@@ -83,13 +83,14 @@ def check_package(
     """Run the package's code on this host, even without an approval, as `gpsl client --check` does."""
     from gpsl.client.policy import load_policy
     from gpsl.deployment.bundle import load_bundle
+    from gpsl.deployment.packages.archive import install_temporarily
     from gpsl.deployment.packages.signing import compute_package_id
 
     policy = load_policy(policy_path)
     with _open_store(bundle, state_dir) as store:
         settings, archive = _read_package(store)
     _select_id(package_id, [compute_package_id(settings)])
-    with install_temporarily(archive, settings):
+    with install_temporarily(archive, settings.training.task):
         check_client(load_bundle(bundle, "client"), settings, data_dir, device, policy)
 
 

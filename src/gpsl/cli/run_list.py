@@ -49,7 +49,7 @@ def list_runs(
         print_json(rows)
     else:
         cells = [["-" if value is None else str(value) for value in row.values()] for row in rows]
-        print_lines(*format_table([["NAME", "ID", "PHASE", "STEPS", "TASK"], *cells]))
+        print_lines(*format_table([["NAME", "ID", "PHASE", "STEPS", "KIND", "TASK"], *cells]))
 
 
 def delete_run(
@@ -81,5 +81,6 @@ def _describe_run(run: "PastRun", phase: str | None) -> dict[str, object]:
         "run_id": run.run_id.hex(),
         "phase": "deleted" if run.is_deleted else phase or past_phase,
         "committed_steps": run.step_count,
+        "kind": "evaluation" if run.settings.is_evaluation else "training",
         "task": run.settings.training.task,
     }

@@ -1,10 +1,7 @@
 """The operator's side of Task packages: `--task-dir`, and `gpsl run files`."""
 
-import contextlib
 import hashlib
-import tempfile
 import time
-from collections.abc import Iterator
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -108,16 +105,6 @@ def measure_row(settings: "RunSettings", data_dir: Path) -> "DeclaredRow":
     if layout is None:
         raise ConfigurationError(f"--example-data {data_dir} has no readable sample")
     return DeclaredRow(str(layout), layout.value_count)
-
-
-@contextlib.contextmanager
-def install_temporarily(archive: bytes | memoryview, settings: "RunSettings") -> Iterator[None]:
-    """Within the block, the Task is imported from a copy of the archive's files, as on every other host."""
-    from gpsl.deployment.packages.archive import install_archive
-
-    with tempfile.TemporaryDirectory(prefix="gpsl-task-") as directory, contextlib.chdir(directory):
-        install_archive(archive, Path(directory, "task"), settings.training.task)
-        yield
 
 
 def fetch_signed_archive(operator: "Operator", settings: "RunSettings", bundle: Path) -> memoryview:

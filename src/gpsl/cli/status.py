@@ -104,6 +104,8 @@ def format_status(
         yield "Run: none"
         return
     yield from _format_run(newest.run)
+    if newest.queued_run_ids:
+        yield f"Queued runs: {len(newest.queued_run_ids):,}; see `gpsl run list`"
     if parts := describe_speed(newest):
         yield f"Speed: {', '.join(parts)}"
     if leader := newest.leader:

@@ -26,7 +26,8 @@ class ClientPolicy(Table, frozen=True):
     training_hours: Annotated[str, Meta(max_length=1000)] = ""
     time_zone: Annotated[str, Meta(max_length=100)] = ""
     allows_row_storage: bool = True
-    """Whether the client serves a run whose replicas store activations and labels on disk."""
+    """Whether the client serves a run whose replicas store activations and labels on disk, and lets them
+    store the outputs and labels of its validation samples."""
 
     def parse_hours(self) -> TrainingHours:
         return TrainingHours(self.training_hours, self.time_zone, table="")

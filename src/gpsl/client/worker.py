@@ -82,6 +82,7 @@ class ClientWorker:
         salt: bytes,
         syncs_records: bool = True,
         on_load: Callable[[float], None] | None = None,
+        allows_row_storage: bool = True,
     ) -> None:
         self._run_directory = run_directory = records_directory / announcement.run_id.hex()
         run_directory.mkdir(parents=True, exist_ok=True)
@@ -96,7 +97,7 @@ class ClientWorker:
         self._announcement = announcement
         self._source = DatasetSource(engine, context, announcement.client_index, on_load=on_load)
         self._splits = SplitStore(self._source, state_directory, run_directory, salt, syncs_records)
-        self._validation = ValidationPass(self._source, self._splits)
+        self._validation = ValidationPass(self._source, self._splits, salt if allows_row_storage else None)
         self._epochs = OpenEpochs(
             self._source, self._splits, state_directory, announcement.run_id, salt, syncs_records
         )

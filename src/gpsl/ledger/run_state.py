@@ -93,6 +93,8 @@ class RunState(msgspec.Struct):
     rate_change: RateChange | None = None
     early_stopping: EarlyStopping | None = None
     evaluation: commands.RecordEvaluation | None = None
+    samples_digest: bytes = b""
+    """That of the last evaluation, even if a continuation has discarded `evaluation`."""
     validated_clients: set[int] = set()
     """The clients that any evaluation of this run has covered."""
     split_summaries: dict[int, bytes] = {}
@@ -148,11 +150,11 @@ class RunState(msgspec.Struct):
         training = self.settings.training
         if self.is_stopped or self.is_stopped_early or self.step_count == training.max_steps:
             return True
-        if self.epoch is None or self.needs_verdict_in_epoch:
+        if self.epoch is None or self.needs_verdict_in_epoch or self.settings.is_evaluation:
             return False
         return self.epoch.index >= training.epochs or (
             self.epoch.index == training.epochs - 1
-            and self.get_remaining_samples() == 0
+            and not self.epoch.sampler.has_remaining_samples()
             and not self.deferrals
             and (self.epoch.is_tail_discarded or self.get_pool_size() >= training.batch_size)
         )
@@ -174,11 +176,18 @@ class RunState(msgspec.Struct):
     @property
     def awaits_evaluation(self) -> bool:
         """With early stopping, no step follows a checkpoint before its evaluation, so no clock decides."""
+        if self.settings.is_evaluation:
+            return self.epoch is not None and self.evaluation is None
         return (
             self.early_stopping is not None
             and self.latest_checkpoint in self.checkpoints[-1:]
             and (self.evaluation is None or self.evaluation.step < self.step_count)
         )
+
+    @property
+    def has_required_evaluations(self) -> bool:
+        """Whether an evaluation waits for every client that has not departed."""
+        return self.early_stopping is not None or self.settings.is_evaluation
 
     def may_open_window(self, completed_steps: int) -> bool:
         return self.pause_step is None or completed_steps < self.pause_step
@@ -211,7 +220,7 @@ class RunState(msgspec.Struct):
     @property
     def records_inventories(self) -> bool:
         """Whether the next epoch opens from `inventories`, because the next window has no backward phase."""
-        if self.initialization is None or self.epoch is None:
+        if self.initialization is None or self.epoch is None or self.settings.is_evaluation:
             return self.settings.training.max_prefetch_bytes > 0
         return not (self.planned_windows[0].trains_client or self.is_epoch_provisional)
 
@@ -257,6 +266,9 @@ class RunState(msgspec.Struct):
     def list_initial_blobs(self) -> tuple[bytes, ...]:
         """Return the blobs that a run releases at initialization, unless a successor may need them."""
         return (self.initial_weights_digest,) if self.initial_weights_digest else ()
+
+    def list_result_blobs(self) -> tuple[bytes, ...]:
+        return (self.samples_digest,) if self.samples_digest else ()
 
     def is_present(self, client: int) -> bool:
         """A departed client is present again once the pending epoch counts on it."""

@@ -48,6 +48,7 @@ class PastRun(msgspec.Struct, frozen=True):
     other_blobs: tuple[bytes, ...] = ()
     """Its references beside those of `checkpoints`."""
     is_deleted: bool = False
+    max_sample_counts: dict[int, int] = {}
 
 
 class ClusterState(msgspec.Struct):
@@ -153,7 +154,8 @@ class ClusterState(msgspec.Struct):
             and previous.initialization.pipeline.may_abandon_run
             and not previous.is_finished
         )
-        own_blobs = tuple(previous.weights_digests)  # The successor inherits the package's reference.
+        # The successor inherits the package's reference.
+        own_blobs = (*previous.weights_digests, *previous.list_result_blobs())
         self.past_runs.append(
             msgspec.structs.replace(
                 summarize_run(previous), abandonment=predecessor.run, other_blobs=own_blobs
@@ -167,7 +169,7 @@ class ClusterState(msgspec.Struct):
 
     def _retire_run(self, run: RunState) -> Iterator[bytes]:
         """Append the ended `run` to `past_runs`, and yield the blobs that it no longer needs."""
-        blobs = (*run.weights_digests, *_list_package_blobs(run.settings))
+        blobs = (*run.weights_digests, *run.list_result_blobs(), *_list_package_blobs(run.settings))
         if run.initialization is None:
             blobs += run.list_initial_blobs()
             yield from [run.publication.weights_digest] if run.publication else []
@@ -189,6 +191,8 @@ class ClusterState(msgspec.Struct):
         if self.run and self.run.run_id == run_id:
             assert self.run.is_finished
             yield from (checkpoint.state_digest for checkpoint in summarize_run(self.run).checkpoints)
+            yield from self.run.list_result_blobs()
+            self.run.samples_digest = b""
             self.run.is_deleted, self.run.is_stopped, self.run.checkpoints = True, True, []
         run_ids = [*(past.run_id for past in self.past_runs), self.run.run_id if self.run else b""]
         for index, past in enumerate(self.past_runs):
@@ -270,6 +274,7 @@ def summarize_run(run: RunState) -> PastRun:
         run.get_epoch_losses(),
         run.step_count,
         is_deleted=run.is_deleted,
+        max_sample_counts=run.max_sample_counts,
     )
 
 

@@ -297,6 +297,8 @@ class ValidationReply(Message, tag="ValidationReply"):
     skipped_count: Count = 0
     """The requested rows that are left out because they may have been trained on."""
     skip_reason: Detail = ""
+    sample_keys: bytes = b""
+    """One for each row, from `ResultKeys`. Empty if the client's results must not be stored."""
 
 
 class Leave(Message, tag="Leave"):

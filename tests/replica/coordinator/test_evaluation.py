@@ -34,7 +34,7 @@ def test_only_a_disconnected_client_of_a_finished_run_gets_a_shorter_timeout(is_
     timeout_s = DISCONNECTED_TIMEOUT_S if is_finished_run and not is_connected else timeout_s
     for leader.now, is_finished in ((timeout_s - 1, False), (timeout_s + 1, True)):
         evaluation.check_completion()
-        assert (trainer.FinishEvaluation(7, 0, list(CLIENTS)) in leader.trainer_requests) is is_finished
+        assert (trainer.FinishEvaluation(7, 0, list(CLIENTS), True) in leader.trainer_requests) is is_finished
 
 
 DEPARTURE = commands.DepartClients([commands.Departure(1, "no_contact", 0, STEP_COUNT, True)])
@@ -253,7 +253,7 @@ def test_one_label_type_is_pooled_in_any_order_of_replies(other_label_clients, e
             assert not evaluation.check_completion()
             assert not send_row(evaluation, client, client in other_label_clients)
         assert list(evaluation.check_completion()) == expected_clients
-        assert leader.trainer_requests[-1] == trainer.FinishEvaluation(7, 0, expected_clients)
+        assert leader.trainer_requests[-1] == trainer.FinishEvaluation(7, 0, expected_clients, True)
 
 
 @pytest.mark.parametrize(

@@ -71,6 +71,8 @@ class History:
 
         def check_gateway_message(message):
             nonlocal run_id, link_count, weights
+            if isinstance(message, wire.ForwardRequest | wire.RowRequest) and run_id in self.runs:
+                require(not self.runs[run_id].is_evaluation, "an evaluation requests training rows")
             match message:
                 case wire.Announcement():
                     run_id, link_count, weights = message.run_id, None, None

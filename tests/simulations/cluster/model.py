@@ -44,6 +44,11 @@ def get_validation_labels(client):
     return [get_label(client, index) for index in range(client % 4)]
 
 
+def encode_sample_keys(client, labels):
+    """Return no keys for client 2, as if its policy forbade storing its results."""
+    return b"" if client == 2 else struct.pack(f"<{len(labels)}Q", *labels)
+
+
 def build_initial_state(seed):
     return _hash_values(1, seed), _hash_values(2, seed)
 

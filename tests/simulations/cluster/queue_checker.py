@@ -1,8 +1,10 @@
-"""Checks the queue, the deletions and the blob references of each committed entry."""
+"""Checks the queue, the deletions, the per-sample results and the blob references of each committed entry."""
 
+import hashlib
 from collections import Counter
 
 from gpsl.ledger import commands
+from tests.simulations.cluster import model
 from tests.simulations.cluster.run_checker import require
 
 
@@ -19,7 +21,8 @@ class QueueChecker:
 
     def owes_evaluation(self, run):
         is_validated = self._scenario.has_validation and run.epoch and run.run_id not in self.deleted_ids
-        return is_validated and run.evaluated_step != run.reference.step_count
+        is_cancelled = run.is_evaluation and run.is_stopped
+        return is_validated and not is_cancelled and run.evaluated_step != run.reference.step_count
 
     def check_entry(self, command, entry):
         self.reference_counts.update(entry.added_blobs)
@@ -33,12 +36,24 @@ class QueueChecker:
                 self.starts[start.run_id] = start
             case commands.StartRun():
                 self._check_start(command)
+            case commands.RecordEvaluation():
+                self._check_sample_results(command, entry)
             case commands.DeleteRun(run_id=run_id):
                 require(run_id not in self.deleted_ids, f"{run_id} is deleted twice")
                 is_current = run_id == next(reversed(self._runs))
                 require(not is_current or self._runs[run_id].is_finished, f"{run_id} is deleted too early")
                 self.starts.pop(run_id, None)
                 self.deleted_ids |= {run_id, self._predecessor_ids.get(run_id, run_id)}
+
+    def _check_sample_results(self, command, entry):
+        """The evaluation of a run's last step stores each key of its clients once, and nothing else."""
+        clients = [result.client for result in command.clients]
+        keys = [model.encode_sample_keys(client, model.get_validation_labels(client)) for client in clients]
+        digest = hashlib.sha256(b"".join([b"%d" % command.step, *keys])).digest()
+        if command.samples_digest or command.step == next(reversed(self._runs.values())).reference.step_count:
+            require(
+                entry.added_blobs == (command.samples_digest,) == (digest,), f"{command} has wrong samples"
+            )
 
     def _check_start(self, command):
         run_id, package = command.run_id, command.settings.package

@@ -38,7 +38,7 @@ def _decode_slots(slots):
 class RunChecker:
     def __init__(self, start, replies, roster, scenario, coverage):
         """`replies` is the run's `ClientReplies`. `roster` maps each client to whether it is not revoked."""
-        self.run_id = start.run_id
+        self.run_id, self.is_evaluation = start.run_id, start.settings.is_evaluation
         self.link_entries = []
         """The log entry behind each link of the chain."""
         self.link_steps = []
@@ -83,7 +83,7 @@ class RunChecker:
     def is_finished(self):
         if self._has_ended_early:
             return True
-        if self.epoch is None or self.reference.awaits_verdict:
+        if self.epoch is None or self.reference.awaits_verdict or self.is_evaluation:
             return False
         return self.epoch.index >= self._training.epochs or (self.is_exhausted and self._has_pool())
 
@@ -652,7 +652,7 @@ class RunChecker:
                 result.metrics == {"hash": model.compute_metric(server_weight, activations, labels)},
                 f"the evaluation of step {command.step} is wrong for client {result.client}",
             )
-        if self._training.early_stopping_metric and not self.is_finished:
+        if (self._training.early_stopping_metric or self.is_evaluation) and not self.is_finished:
             require(
                 command.missing_clients == sorted(self.departures),
                 f"P6: the evaluation of step {command.step} omits {command.missing_clients}, "
@@ -663,3 +663,4 @@ class RunChecker:
             self._stopping.add_evaluation(command)
             self._coverage["runs stopped early"] += self.is_finished and not was_finished
         self.evaluated_step = command.step
+        self.is_stopped |= self.is_evaluation

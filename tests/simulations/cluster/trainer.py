@@ -105,11 +105,13 @@ class HashTrainer:
                     raise SafetyViolation(f"window {request.window}: {error}") from error
             case messages.BeginEvaluation():
                 state = memoryview(self._read_blob(request.state_digest))
-                self._evaluated_weight, self._rows = model.decode_values(state)[1], {}
+                self._evaluated_weight, self._rows, self._keys = model.decode_values(state)[1], {}, {}
                 self._send(messages.EvaluationBegun(request.evaluation_id, state[:4]))
             case messages.EvaluateRows():
                 if request.is_first:
                     self._rows.pop(request.client, None)
+                    self._keys[request.client] = b""
+                self._keys[request.client] += request.sample_keys
                 activations, labels = self._rows.setdefault(request.client, ([], []))
                 activations += model.decode_values(request.activations)
                 labels += model.decode_values(request.labels)
@@ -180,4 +182,8 @@ class HashTrainer:
         sample_count = sum(client.sample_count for client in clients)
         metrics = {"hash": sum(c.sample_count * c.metrics["hash"] for c in clients) / (sample_count or 1)}
         result = RecordEvaluation(request.step, sample_count, metrics, clients, request.missing_clients)
-        self._send(messages.EvaluationFinished(request.evaluation_id, result))
+        samples = None
+        if request.keeps_samples:
+            samples = build_blob([b"%d" % request.step, *(self._keys[c.client] for c in clients)])
+            result = replace(result, samples_digest=samples.digest)
+        self._send(messages.EvaluationFinished(request.evaluation_id, result, samples))

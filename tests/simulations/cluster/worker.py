@@ -176,7 +176,8 @@ class HashWorker:
         (weight,) = model.decode_values(request.weights)
         activations = [model.compute_activation(weight, 0, label) for label in labels]
         tensors = model.encode_values(*activations), model.encode_values(*labels)
-        return wire.ValidationReply(request.evaluation_id, request.first_row, len(all_labels), *tensors)
+        reply = wire.ValidationReply(request.evaluation_id, request.first_row, len(all_labels), *tensors)
+        return replace(reply, sample_keys=model.encode_sample_keys(self._index, labels))
 
     def _build_part(self, request, ranks):
         client, allocation = self._client, request.allocation

@@ -175,7 +175,7 @@ class History:
 def extract_run(entries: Iterable[Entry], run_id: str | None, findings: Findings) -> RunLog:
     """Return the commands of the last run named `run_id`, or else of the only one whose id starts with it.
 
-    None selects the ledger's last run.
+    None selects the ledger's last run that `gpsl evaluate` has not started, or else its last one.
     """
     prefix_matches: list[RunLog] = []
     named_run: RunLog | None = None
@@ -202,7 +202,10 @@ def extract_run(entries: Iterable[Entry], run_id: str | None, findings: Findings
             case commands.RestoreRevocations():
                 valid_clients.difference_update(command.revoked_clients)
             case commands.StartRun():
-                if run and run_id:
+                if run and not (run_id or run.start.settings.is_evaluation):
+                    named_run = run._replace(client_names=list(client_indices), successor=command)
+                    named_run = named_run if command.settings.is_evaluation else None
+                elif run and run_id:
                     run = run._replace(client_names=list(client_indices), successor=command)
                     if run.start.run_id.hex() == run_id.lower():
                         return run
@@ -215,7 +218,9 @@ def extract_run(entries: Iterable[Entry], run_id: str | None, findings: Findings
             run.entries.append_item(entry, len(entry.payload))
     if run:
         run = run._replace(client_names=list(client_indices))
-        if not run_id or run.start.settings.name == run_id:
+        if not run_id:
+            return named_run if named_run and run.start.settings.is_evaluation else run
+        if run.start.settings.name == run_id:
             return run
         if run.start.run_id.hex().startswith(run_id.lower()):
             prefix_matches.append(run)

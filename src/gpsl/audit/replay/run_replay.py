@@ -125,6 +125,7 @@ class _RunReplay:
                 self.history.is_stopped = True
             case commands.RecordEvaluation():
                 self.history.evaluations.append(command)
+                self.history.is_stopped |= self.history.settings.is_evaluation
                 if self._early_stopping:
                     self._early_stopping.add_evaluation(command)
             case commands.ChangeSettings():

@@ -299,6 +299,7 @@ class ClientRunner:
                     self._load_reporter, duration_s, self._timer.interval_s
                 ),
             ),
+            config.policy.allows_row_storage,
         )
         if self._worker:
             worker.adopt_datasets(self._worker)

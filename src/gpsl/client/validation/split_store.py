@@ -3,7 +3,7 @@
 An inventory adds a generation, and reports its `SplitSummary`. Each later request has the last summary that
 has committed, which selects the history. If no stored history has it, the state is lost or out of date, and
 the history begins anew from that summary. A run from initial weights begins with the histories of all
-earlier runs, since any of them may have trained those weights. Format 1 is `_RunFile` in MessagePack.
+earlier runs, unless it names the one that has trained those weights. Format 1 is `_RunFile` in MessagePack.
 """
 
 import contextlib
@@ -63,6 +63,8 @@ class _RunFile(msgspec.Struct, frozen=True):
     """The flag of `DatasetSource`, which a process cannot determine while validation fails."""
     copied_keys: frozenset[int] = frozenset()
     """Of validation images whose pixels were trained on. Summaries omit them, since pixels can be lost."""
+    is_evaluation: bool = False
+    """Whether the run only validates, so that no weights have learned from its training samples."""
 
 
 class SplitStore:
@@ -108,7 +110,8 @@ class SplitStore:
         )
         digests = (*base.summary_digests, _hash_summary(summary))
         versions = replace(base, history=history, summary_digests=digests), base
-        self._write_file(_RunFile(1, versions, epoch, self._source.is_split_random, stored.copied_keys))
+        is_random, is_evaluation = self._source.is_split_random, self._source.engine.settings.is_evaluation
+        self._write_file(_RunFile(1, versions, epoch, is_random, stored.copied_keys, is_evaluation))
         if description := describe_skips(summary, self._run_id):
             logger.warning("from epoch %d, this client %s", epoch, description)
         return summary
@@ -262,11 +265,16 @@ class SplitStore:
         return self.load_training_dataset(self._read_file().epoch if epoch is None else epoch)
 
     def _list_run_names(self, context: SplitContext) -> set[str]:
+        """Return the runs that may have trained the initial weights."""
+        source_name = self._source.engine.settings.weights_run_id.hex()
+        if source_name and self._read_file(source_name).versions:
+            return {source_name}
         directories = SPLIT_HISTORIES_DIRECTORY_NAME, FORMER_SPLITS_DIRECTORY_NAME
         paths = (path for name in directories for path in (self._state_directory / name).glob("*"))
         summary = _decode_summary(context)
         names = {path.name for path in paths if path.name.isalnum()}  # Not the temporary files.
-        return (names | {summary.run_id.hex()} if summary else names) - {self._run_name}
+        names = (names | {summary.run_id.hex()} if summary else names) - {self._run_name}
+        return {name for name in names if not self._read_file(name).is_evaluation}
 
     def _read_former_split(self, run_name: str) -> FormerSplit | None:
         return read_former_split(self._state_directory, run_name, self._is_synced)

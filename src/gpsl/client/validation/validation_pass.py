@@ -15,6 +15,7 @@ from gpsl.client.datasets.sample_loader import SampleLoader
 from gpsl.client.datasets.sample_search import compute_fingerprints, compute_signature, has_other_samples
 from gpsl.client.passes.byte_parts import join_parts
 from gpsl.client.passes.inputs import check_finite
+from gpsl.client.validation.result_keys import ResultKeys
 from gpsl.client.validation.split_store import SplitStore
 from gpsl.client.validation.validation_filter import ValidationFilter
 from gpsl.data.pixel_digests import PixelCollector
@@ -26,9 +27,15 @@ from gpsl.sampling.draws import Array
 
 logger = logging.getLogger(__name__)
 
+_LoadedRows = tuple[Array, tuple[Any, torch.Tensor]]
+"""Dataset indices, with their inputs and labels."""
+
 
 class ValidationPass:
-    def __init__(self, source: DatasetSource, splits: SplitStore) -> None:
+    def __init__(self, source: DatasetSource, splits: SplitStore, salt: bytes | None) -> None:
+        """Without a `salt`, the replies have no sample keys, so the replicas store none of their results."""
+        self._salt = salt
+        self._keys: ResultKeys | None = None
         self._source, self._engine, self._splits = source, source.engine, splits
         self._filter: ValidationFilter | None = None
         self._fingerprints: dict[int, bytes] = {}
@@ -46,7 +53,7 @@ class ValidationPass:
         loader = self._validation_loader
         total_rows = loader.row_count if loader else 0
         rows = np.arange(request.first_row, min(request.first_row + request.max_rows, total_rows))
-        activation_parts, label_parts = [], []
+        activation_parts, label_parts, key_parts = [], [], []
         skipped_rows: list[int] = []
         skip_reason = ""
         if loader and not _exceeds_row_limit(loader, request.max_row_bytes):
@@ -58,11 +65,14 @@ class ValidationPass:
                     self._check_order(loader)
                     chunk_rows = rows[start : start + loader.chunk_size]
                     if batch := _load_untrained_rows(loader, row_filter, chunk_rows, skipped_rows):
+                        loaded_rows, (inputs, labels) = batch
+                        if self._keys:  # The client model may change its inputs in place.
+                            key_parts.append(self._keys.compute_keys(loaded_rows, inputs, labels))
                         with convert_task_errors("the client model's validation pass"):
-                            activation_parts.append(self._engine.run_validation(request.weights, batch[0]))
+                            activation_parts.append(self._engine.run_validation(request.weights, inputs))
                         if shape_error := loader.check_output_shape():
                             raise shape_error
-                        label_parts.append(encode_tensor(loader.check_labels(batch[1])))
+                        label_parts.append(encode_tensor(loader.check_labels(labels)))
                     yield
             if skipped_rows:
                 skip_reason = row_filter.skip_reason
@@ -84,6 +94,7 @@ class ValidationPass:
             had_samples=not total_rows and self._splits.has_listed_validation_samples(request.split_context),
             skipped_count=len(skipped_rows),
             skip_reason=skip_reason,
+            sample_keys=b"".join(key_parts),
         )
 
     @functools.cached_property
@@ -96,6 +107,8 @@ class ValidationPass:
                 return None
             loader = SampleLoader(dataset, self._engine)
         self._fingerprints, self._ids = compute_signature(loader).fingerprints, self._list_ids(loader)
+        if self._salt is not None:
+            self._keys = ResultKeys(self._source, dataset, self._salt)
         self._load_count = self._engine.load_count
         return loader
 
@@ -116,7 +129,7 @@ class ValidationPass:
 
 def _load_untrained_rows(
     loader: SampleLoader, row_filter: ValidationFilter, rows: Array, skipped_rows: list[int]
-) -> tuple[Any, torch.Tensor] | None:
+) -> _LoadedRows | None:
     """Like `_load_validation_rows`, but move the rows that may have been trained on to `skipped_rows`."""
     rows, excluded_rows = row_filter.partition_rows(rows)
     skipped_rows += excluded_rows.tolist()
@@ -133,16 +146,16 @@ def _load_untrained_rows(
     return _load_validation_rows(loader, np.setdiff1d(rows, copies)) if len(copies) < len(rows) else None
 
 
-def _load_validation_rows(loader: SampleLoader, rows: Array) -> tuple[Any, torch.Tensor] | None:
-    """Return the inputs and labels of the readable `rows`, or None if there are none."""
+def _load_validation_rows(loader: SampleLoader, rows: Array) -> _LoadedRows | None:
+    """Return the readable `rows`, or None if there are none."""
     with contextlib.suppress(Exception):
-        return check_finite(loader.load_checked_rows(rows, "validation", int(rows[0])))
+        return rows, check_finite(loader.load_checked_rows(rows, "validation", int(rows[0])))
     loader.raise_if_modified()
     rows = np.delete(rows, list(loader.find_unreadable_rows(rows)))
     while len(rows) and (failure := loader.find_failed_augmentation(rows, "validation", int(rows[0]))):
         rows = np.delete(rows, failure[0])
     with convert_task_errors("loading validation samples"):
-        return loader.load_rows(rows, "validation", int(rows[0])) if len(rows) else None
+        return (rows, loader.load_rows(rows, "validation", int(rows[0]))) if len(rows) else None
 
 
 def _exceeds_row_limit(loader: SampleLoader, max_row_bytes: int | None) -> bool:

@@ -11,8 +11,9 @@ import os
 import shutil
 import struct
 import sys
+import tempfile
 import unicodedata
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Iterator, Mapping
 from pathlib import Path, PurePosixPath
 from typing import Annotated
 
@@ -92,6 +93,14 @@ def install_archive(archive: bytes | memoryview, directory: Path, task_name: str
     origin = spec and (spec.origin or next(iter(spec.submodule_search_locations or ()), None))
     if not (origin and Path(origin).is_relative_to(directory)):
         raise PackageError(f"an installed module hides the Task package's module {name!r}; rename the latter")
+
+
+@contextlib.contextmanager
+def install_temporarily(archive: bytes | memoryview, task_name: str) -> Iterator[None]:
+    """Within the block, the Task is imported from a copy of the archive's files, as on every other host."""
+    with tempfile.TemporaryDirectory(prefix="gpsl-task-") as directory, contextlib.chdir(directory):
+        install_archive(archive, Path(directory, "task"), task_name)
+        yield
 
 
 def check_package_size(byte_count: int, file_count: int = 0) -> None:

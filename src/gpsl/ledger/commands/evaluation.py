@@ -30,3 +30,7 @@ class RecordEvaluation(BaseCommand, frozen=True, tag="RecordEvaluation"):
     """False before format 5, whose early stopping compared it only with the best one so far."""
     skipped_samples: dict[int, int] = {}
     """By client, the count of validation samples that are left out because they may have been trained on."""
+    samples_digest: bytes = b""
+    """Names a `gpsl.ledger.sample_results` blob, which the run's next evaluation or its deletion releases."""
+    samples_problem: str = ""
+    """Why there is no such blob, although the evaluation is of the last committed step."""

@@ -87,7 +87,7 @@ def apply_run_command(run: RunState, command: commands.Command, payload: bytes) 
         case commands.SignPackage():
             run.settings = command.update_settings(run.settings)
         case commands.RecordEvaluation():
-            checkpoints.record_evaluation(run, command)
+            return checkpoints.record_evaluation(run, command)
         case commands.RecordBuild():
             checkpoints.record_build(run, command.build)
         case commands.SkipBackward():

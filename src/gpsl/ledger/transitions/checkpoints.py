@@ -1,7 +1,7 @@
 """Keeps a run's checkpoints and their evaluations."""
 
 from gpsl.ledger import commands
-from gpsl.ledger.run_state import RunState
+from gpsl.ledger.run_state import Effects, RunState
 from gpsl.ledger.transitions.control import set_pause_step
 
 
@@ -17,11 +17,14 @@ def expire_checkpoints(run: RunState) -> list[bytes]:
     return [checkpoint.state_digest for checkpoint in expired]
 
 
-def record_evaluation(run: RunState, command: commands.RecordEvaluation) -> None:
-    run.evaluation = command
+def record_evaluation(run: RunState, command: commands.RecordEvaluation) -> Effects:
+    released = run.list_result_blobs()
+    run.evaluation, run.samples_digest = command, command.samples_digest
+    run.is_stopped |= run.settings.is_evaluation
     run.validated_clients.update(result.client for result in command.clients)
     if run.early_stopping and (error := run.early_stopping.add_evaluation(command)):
         set_pause_step(run, run.step_count, error)
+    return Effects(released)
 
 
 def record_build(run: RunState, build: commands.Build) -> None:

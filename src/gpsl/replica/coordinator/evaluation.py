@@ -3,7 +3,7 @@
 Each client has one request in flight, and gets the next after the trainer has consumed the reply.
 The row store answers for a client whose validation rows it holds.
 
-An evaluation is required while training waits for it, which only early stopping causes. It then covers
+An evaluation is required if early stopping or `gpsl evaluate` makes the run wait for it. It then covers
 exactly the clients that the ledger has as present: it repeats failed requests and has no timeout of its own,
 so only a departure ends the wait for a client. Any other evaluation lists the clients that fail or make no
 progress as missing, and its result is partial.
@@ -28,6 +28,7 @@ import msgspec
 from gpsl.ledger.commands import RecordEvaluation, ValidationUpload
 from gpsl.ledger.layout import Layout, RowType, is_finite
 from gpsl.ledger.run_state import Checkpoint, RunState
+from gpsl.ledger.sample_results import KEY_BYTES
 from gpsl.protocol.client_messages import (
     Problem,
     ValidationReply,
@@ -188,7 +189,9 @@ class Evaluation:
             self._label_types[client] = layout.label
             self._discarded_clients.discard(client)
             self._environment.send_to_trainer(
-                trainer.EvaluateRows(self.evaluation_id, client, *rows, layout.label, is_first)
+                trainer.EvaluateRows(
+                    self.evaluation_id, client, *rows, layout.label, is_first, reply.sample_keys
+                )
             )
         else:
             self._continue_client(client)
@@ -271,8 +274,11 @@ class Evaluation:
             )
             self._omitted_clients = set(missing_clients)
             self._next_rows.clear()
+            step = self.checkpoint.step  # Only a run's last step is ever compared.
             self._environment.send_to_trainer(
-                trainer.FinishEvaluation(self.evaluation_id, self.checkpoint.step, missing_clients)
+                trainer.FinishEvaluation(
+                    self.evaluation_id, step, missing_clients, step == self._run.step_count
+                )
             )
         return problems
 
@@ -343,7 +349,7 @@ class Evaluation:
 
     def _get_departed_clients(self) -> Set[int]:
         """Without early stopping, training goes on, and later departures do not concern the checkpoint."""
-        return self._run.departures.keys() if self._run.early_stopping else self._initial_departures
+        return self._run.departures.keys() if self._run.has_required_evaluations else self._initial_departures
 
     def _is_awaited(self, client: int) -> bool:
         return (
@@ -389,6 +395,8 @@ class Evaluation:
             row_count * label.row_bytes,
         ):
             return "its validation samples have the wrong shape"
+        if len(reply.sample_keys) not in (0, row_count * KEY_BYTES):
+            return f"its validation reply has {len(reply.sample_keys)} bytes of keys for {row_count} rows"
         if not (is_finite(reply.activations, activation) and is_finite(reply.labels, label)):
             return "its validation samples contain NaN or infinity"
         return ""
@@ -442,14 +450,15 @@ def select_checkpoint(committed: RunState, proposed: RunState, are_equal: bool) 
     checkpoint = find_unevaluated_checkpoint(committed)
     if are_equal:
         return checkpoint
-    is_training = not (committed.is_finished or proposed.is_finished or proposed.early_stopping)
+    is_training = not (committed.is_finished or proposed.is_finished or proposed.has_required_evaluations)
     is_current = checkpoint in proposed.checkpoints and committed.evaluation == proposed.evaluation
     return checkpoint if is_training and is_current else None
 
 
 def find_unevaluated_checkpoint(run: RunState) -> Checkpoint | None:
     """Return the final state of a finished run, else the newest checkpoint, unless it has an evaluation."""
-    if run.epoch is None or run.is_deleted or not (run.is_finished or run.checkpoints):
+    is_final = not run.is_stopped if run.settings.is_evaluation else run.is_finished
+    if run.epoch is None or run.is_deleted or not (is_final or run.checkpoints):
         return None
-    checkpoint = run.latest_checkpoint if run.is_finished else run.checkpoints[-1]
+    checkpoint = run.latest_checkpoint if is_final else run.checkpoints[-1]
     return checkpoint if run.evaluation is None or run.evaluation.step < checkpoint.step else None

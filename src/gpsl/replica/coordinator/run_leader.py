@@ -193,6 +193,8 @@ class RunLeader:
             self.membership.timers.restart_progress_timers()  # No client can answer a discarded request.
         elif inventory and inventory.set_candidates(self.membership.get_candidates()):
             self.opener.initialization = None
+        if run.is_deleted or (run.is_stopped and run.settings.is_evaluation):
+            self.evaluation = None
         if len(run.accepted_input_clients) != accepted_count:
             self.proposer.call_when_committed(self._publish_allocations)
         if run.settings.cluster != cluster:
@@ -284,8 +286,9 @@ class RunLeader:
                 self.fail_run(problem)
             elif self.run.has_skipped_windows:
                 self.fail_run(f"gpsl 0.3.0 has planned steps without a client-side update, so {OLD_RUN_HINT}")
-            elif self.run.early_stopping and not self._prepared.has_validation:
-                self.fail_run("training.early_stopping_metric needs a Task with load_validation_dataset")
+            elif self.run.has_required_evaluations and not self._prepared.has_validation:
+                cause = "training.early_stopping_metric" if self.run.early_stopping else "`gpsl evaluate`"
+                self.fail_run(f"{cause} needs a Task with load_validation_dataset")
             elif phase is LeaderPhase.READY:
                 self.pipeline = Pipeline(
                     self._ids,
@@ -305,7 +308,8 @@ class RunLeader:
                 self.opener.complete_round()
         if self.pipeline and not self.pipeline.is_boundary:
             propose_blocks(self.proposer, self.pipeline.needs_slots)
-        self.prefetcher.process_changes(not (self.run.is_finished or self.run.is_paused or self.resumes_at))
+        is_idle = self.run.is_finished or self.run.is_paused or self.resumes_at
+        self.prefetcher.process_changes(not (is_idle or self.run.settings.is_evaluation))
         self.background.run_actions()
         self.rechecks.report_last_step()
         self.activity.set_training(phase is not LeaderPhase.IDLE)

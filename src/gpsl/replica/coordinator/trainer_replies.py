@@ -50,7 +50,8 @@ def handle_trainer_reply(leader: RunLeader, reply: trainer.TrainerReply) -> None
         case _ if isinstance(reply, trainer.EvaluationReply) and leader.evaluation:
             if result := leader.evaluation.handle_trainer_reply(reply):
                 if not leader.evaluation.is_outdated(result):
-                    leader.proposer.propose(result)
+                    samples = reply.samples if isinstance(reply, trainer.EvaluationFinished) else None
+                    leader.proposer.propose(result, [samples] if samples and result.samples_digest else [])
                 leader.evaluation = None
                 if leader.run.is_paused or leader.run.is_finished:
                     leader.discard_speculation()

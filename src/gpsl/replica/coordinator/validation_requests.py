@@ -2,6 +2,7 @@
 
 from gpsl.ledger.layout import Layout
 from gpsl.ledger.run_state import RunState
+from gpsl.ledger.sample_results import KEY_BYTES
 from gpsl.protocol.client_messages import SplitContext, ValidationRequest, needs_pacing
 from gpsl.replica.coordinator.membership.sessions import Sessions
 from gpsl.replica.coordinator.prefetch.validation_streams import count_validation_row_bytes
@@ -40,4 +41,4 @@ class ValidationRequests:
         request = ValidationRequest(
             request_id, weights_version, weights, first_row, self.max_rows, is_paced, self._row_bytes, context
         )
-        self._sessions.send_request(client, request, reply_bytes)
+        self._sessions.send_request(client, request, reply_bytes + self.max_rows * KEY_BYTES)

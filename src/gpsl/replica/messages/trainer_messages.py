@@ -113,12 +113,15 @@ class EvaluateRows(Message):
     """None: that of the training labels."""
     is_first: bool = False
     """Whether the rows replace the client's earlier ones."""
+    sample_keys: bytes = b""
 
 
 class FinishEvaluation(Message):
     evaluation_id: int
     step: int
     missing_clients: list[int]
+    keeps_samples: bool = False
+    """Whether the reply has the result of each sample."""
 
 
 class EndEvaluation(Message):
@@ -257,6 +260,7 @@ class RowsEvaluated(Message):
 class EvaluationFinished(Message):
     evaluation_id: int
     result: RecordEvaluation
+    samples: Blob | None = None
 
 
 class EvaluationFailed(Message):

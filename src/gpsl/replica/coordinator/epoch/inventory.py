@@ -121,6 +121,8 @@ class InventoryRound:
         """Return why the epoch cannot open with these inventories, or an empty string."""
         batch_size = self._run.settings.training.batch_size
         pool_samples = sum(inventory.sample_count for inventory in self.inventories.values())
+        if self._run.settings.is_evaluation and 0 < pool_samples < batch_size:
+            return ""
         excluded_count = sum(len(set(inventory.excluded)) for inventory in self.inventories.values())
         if pool_samples < batch_size:
             return f"the pool has {pool_samples} samples, too few for batch_size = {batch_size}"

@@ -170,7 +170,7 @@ class Membership:
             # An accepted client that returns without its validation set would hold the run again.
             departure = self._run.departures.get(client)
             requires_validation = bool(
-                self._run.early_stopping and departure and departure.reason == "accepted"
+                self._run.has_required_evaluations and departure and departure.reason == "accepted"
             )
             self._sessions.send_request(client, wire.ReturnOffer(allocation, requires_validation))
 

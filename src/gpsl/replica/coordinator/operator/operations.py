@@ -148,8 +148,6 @@ def _propose_commands(
             propose_start(request, operator, proposer)
         case api.DeleteRun():
             propose_deletion(request, operator, proposer)
-            if run_leader and run_leader.run.is_deleted:
-                run_leader.evaluation = None
         case api.ContinueRun():
             revoked_clients = [client for client, entry in enumerate(state.clients) if not entry.serials]
             continuation = plan_continuation(state.run, request, revoked_clients)

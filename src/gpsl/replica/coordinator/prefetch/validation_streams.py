@@ -5,6 +5,7 @@ import msgspec
 from gpsl.ledger.commands import ValidationUpload
 from gpsl.ledger.layout import Layout
 from gpsl.ledger.run_state import RunState
+from gpsl.ledger.sample_results import KEY_BYTES
 from gpsl.protocol.client_messages import ValidationReply
 from gpsl.replica.coordinator.environment import Environment
 from gpsl.replica.coordinator.prefetch.store import RowStore
@@ -25,7 +26,7 @@ def find_reply_blocks(layout: Layout, total_rows: int, max_rows: int, row: int) 
     """Return the start and the stop of the blocks that hold the reply with `row`."""
 
     def count_blocks(row_count: int) -> int:
-        byte_count = _MAX_HEADER_BYTES + row_count * count_validation_row_bytes(layout)
+        byte_count = _MAX_HEADER_BYTES + row_count * (count_validation_row_bytes(layout) + KEY_BYTES)
         return -(-byte_count // (get_block_format(layout).stored_bytes - OVERHEAD_BYTES))
 
     index = max(row, 0) // max_rows

@@ -6,6 +6,7 @@ import math
 from collections.abc import Callable, Iterable
 
 import torch
+from msgspec.structs import replace
 
 from gpsl.errors import GpslError
 from gpsl.host_memory import limit_allocations
@@ -19,10 +20,12 @@ from gpsl.replica.trainer.cpu.threads import set_trainer_threads
 from gpsl.replica.trainer.evaluation.activation_store import ActivationStore
 from gpsl.replica.trainer.evaluation.evaluation_model import EvaluationModel
 from gpsl.replica.trainer.evaluation.pooled_metrics import PooledMetrics
+from gpsl.replica.trainer.evaluation.result_encoding import encode_sample_results
 from gpsl.replica.trainer.evaluation.validation_rows import ValidationRows
 from gpsl.replica.trainer.state.halves import SplitModel
 from gpsl.settings import RunSettings
 from gpsl.storage.blobs import BlobError
+from gpsl.transport.shared_buffer import build_blob
 
 logger = logging.getLogger(__name__)
 
@@ -58,12 +61,17 @@ class Evaluator:
                     if request.is_first:
                         self._get_rows().clients.pop(request.client, None)
                     self.add_rows(request.client, request.activations, request.labels, request.label_type)
+                    self._get_rows().clients[request.client].sample_keys += request.sample_keys
                     return messages.RowsEvaluated(request.evaluation_id, request.client)
                 case messages.FinishEvaluation():
                     with self._model.isolate_from_training(), limit_allocations():
-                        result = self._build_result(request)
+                        reply = messages.EvaluationFinished(
+                            request.evaluation_id, self._build_result(request)
+                        )
+                        if request.keeps_samples:
+                            self._add_sample_results(reply)
                     self.discard_rows()
-                    return messages.EvaluationFinished(request.evaluation_id, result)
+                    return reply
         except BlobError as error:
             return messages.StateUnreadable(request.evaluation_id, str(error))
         except BaseException as error:
@@ -146,6 +154,16 @@ class Evaluator:
             sorted({*request.missing_clients, *rows.clients.keys() - clients}),
             non_finite_metrics=[name for name, value in values.items() if not math.isfinite(value)],
         )
+
+    def _add_sample_results(self, reply: messages.EvaluationFinished) -> None:
+        """A failure costs only the comparison with other runs."""
+        clients = [result.client for result in reply.result.clients]
+        try:
+            reply.samples = build_blob([encode_sample_results(self._get_rows(), self._pool_rows(), clients)])
+        except Exception as error:
+            reply.result = replace(reply.result, samples_problem=describe_exception(error))
+        else:
+            reply.result = replace(reply.result, samples_digest=reply.samples.digest)
 
     def _compute_client_metrics(self, client: int) -> ClientMetrics:
         """A metric may be undefined for one client, such as an AUROC without a positive sample."""

@@ -71,6 +71,22 @@ class PooledMetrics:
                 for name, value in metrics.items()
             }
 
+    def collect_inputs(self, batches: list[Batch]) -> tuple[Any, list[bool]]:
+        """Return the arguments of `compute_metrics`, and whether each leaf has a row for each sample."""
+        if self._rows.has_selection:
+            selection = _concatenate_selections(batches)
+            row_leaves = [leaf is not None for leaf in selection.leaves]
+            if all(x is None or x.shape[:1] == b.labels.shape[:1] for b in batches for x in b.outputs.leaves):
+                return selection.structure.unflatten(selection.leaves), row_leaves
+        elif not self.needs_single_pass:
+            leaves = [_combine_leaves(batches, index, kind) for index, kind in enumerate(self._kinds)]
+            inputs = batches[0].outputs.structure.unflatten(leaves), torch.cat([x.labels for x in batches])
+            return inputs, [*(kind is OutputKind.ROWS for kind in self._kinds), True]
+        raise TaskError(
+            "the arguments of compute_metrics do not have one row for each sample; return such tensors from "
+            "Task.select_metric_inputs"
+        )
+
     def _check_pairwise_output(self, row: torch.Tensor) -> None:
         """Four times the samples give 16 times the pairs."""
         with contextlib.suppress(Exception):  # The model may need more rows.

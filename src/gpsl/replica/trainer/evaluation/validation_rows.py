@@ -33,6 +33,7 @@ class ClientRows:
     """The activations of the client's first sample."""
     batches: list[Batch] = field(default_factory=list)
     check: OutputCheck = field(default_factory=OutputCheck)
+    sample_keys: bytearray = field(default_factory=bytearray)
     error: Exception | None = None
     """What the loss or `Task.select_metric_inputs` raised for a batch, if that method is overridden."""
 

@@ -1,0 +1,131 @@
+"""`gpsl run wait`."""
+
+import itertools
+import time
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from gpsl.cli.common import (
+    DEFAULT_TIMEOUT_S,
+    OperatorBundleOption,
+    RunOption,
+    TimeoutOption,
+    call_leader,
+    load_operator,
+    print_lines,
+    select_run,
+)
+from gpsl.cli.status import (
+    format_delay,
+    format_epoch_losses,
+    format_losses,
+    format_progress,
+    format_validation_skips,
+)
+from gpsl.errors import GpslError
+from gpsl.source_code import CODE_MISMATCH, SERVER_VALUE_CHANGE
+
+if TYPE_CHECKING:
+    from gpsl.deployment.operator import Operator
+    from gpsl.ledger.state import PastRun
+    from gpsl.protocol.operator_messages import LeaderStatus
+
+POLL_INTERVAL_S = 0.5
+PROGRESS_INTERVAL_S = 10.0
+
+
+def wait_for_run(
+    bundle: OperatorBundleOption,
+    step: Annotated[int | None, typer.Option(min=0, help="Wait only until this step has committed.")] = None,
+    run_prefix: RunOption = "",
+    timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S,
+) -> None:
+    """Wait until the run has finished and is evaluated. Exit with 1 if it fails or is stopped.
+
+    Without --run and --step, it waits for the whole queue.
+    """
+    from gpsl.protocol import operator_messages as api
+
+    operator = load_operator(bundle, timeout_s)
+    status = call_leader(operator, api.GetStatus(), api.ReplicaStatus)
+    if status.run is None:
+        raise GpslError("the cluster has no run; `gpsl run start` starts one")
+    run_id = status.queued_run_ids[-1] if status.queued_run_ids and step is None else status.run.run_id
+    if run_prefix:
+        run_list = call_leader(operator, api.ListRuns(), api.RunList)
+        run_id = select_run([*run_list.runs, *run_list.queued_runs], run_prefix).run_id.hex()
+    follow_run(operator, run_id, step)
+
+
+def format_order_seed(seed: int) -> str:
+    return f"Its sample order has training.sample_order_seed = {seed}"
+
+
+def _report_past_run(runs: "list[PastRun]", run_id: str, step: int | None) -> None:
+    """Raise `GpslError` if the run, or its successor after a failed trial, was stopped before `step`."""
+    later_runs = itertools.dropwhile(lambda run: run.run_id.hex() != run_id, runs)
+    if (run := next((run for run in later_runs if not run.abandonment), None)) is None:
+        raise GpslError(f"the cluster no longer has run {run_id}")
+    if run.is_interrupted and (step is None or run.step_count < step):
+        raise GpslError(f"the run was stopped after step {run.step_count}")
+    if run.evaluation and run.evaluation.error:
+        print_lines(f"The final evaluation failed: {run.evaluation.error}", to_stderr=True)
+    print_lines(
+        f"Run {run.run_id.hex()} ended after step {run.step_count:,}, and another run has started.",
+        *format_epoch_losses(run.epoch_losses),
+    )
+
+
+def _describe_blocking_refusal(step_count: int, leader: "LeaderStatus") -> str:
+    """Name a client that blocks the run, and that only other Task code can correct."""
+    for awaited in leader.awaited if leader.blocked_reason or not step_count else ():
+        problem = leader.client_problems.get(awaited.client, "")
+        if problem.startswith(CODE_MISMATCH) or SERVER_VALUE_CHANGE in problem:
+            return f"client {awaited.client} blocks the run until its Task is corrected: {problem}"
+    return ""
+
+
+def follow_run(operator: "Operator", run_id: str, step: int | None) -> None:
+    """Poll through any number of failovers. Interrupting this does not affect the run."""
+    from gpsl.protocol import operator_messages as api
+
+    unblocked_at = time.monotonic()
+    next_progress_at = time.monotonic() + PROGRESS_INTERVAL_S
+    reported_skips: dict[str, str] = {}
+    while True:
+        status = call_leader(operator, api.GetStatus(), api.ReplicaStatus)
+        run, leader = status.run, status.leader
+        if run:
+            if run.predecessor and run.predecessor.run_id == run_id:
+                print_lines(f"{run.predecessor}; waiting for run {run.run_id}, which replaces it")
+                print_lines(format_order_seed(run.sample_order_seed))
+                run_id = run.run_id
+            if not (is_current := run.run_id == run_id) and run_id not in status.queued_run_ids:
+                _report_past_run(call_leader(operator, api.ListRuns(), api.RunList).runs, run_id, step)
+                return
+            if is_current and step is not None and run.committed_steps >= step:
+                break
+            if is_current and run.phase == "stopped":
+                raise GpslError(f"the run was stopped after step {run.committed_steps}")
+            if run.error and not run.is_stopped:
+                subject = "the run" if is_current else f"run {run.run_id}, which precedes it in the queue,"
+                raise GpslError(f"{subject} is paused after step {run.committed_steps}: {run.error}")
+            if not (refusal := leader and _describe_blocking_refusal(run.committed_steps, leader)):
+                unblocked_at = time.monotonic()
+            elif time.monotonic() >= unblocked_at + operator.timeout_s:
+                raise GpslError(refusal)
+            if is_current and run.phase == "finished" and leader and not leader.is_evaluating:
+                if run.evaluation and run.evaluation.error:
+                    print_lines(f"The final evaluation failed: {run.evaluation.error}", to_stderr=True)
+                break
+            if run.validation_skips != reported_skips:
+                reported_skips = run.validation_skips
+                print_lines(*format_validation_skips(run), to_stderr=True)
+        if time.monotonic() >= next_progress_at:
+            next_progress_at = time.monotonic() + PROGRESS_INTERVAL_S
+            print_lines(format_progress(run) if run else "no run", *(format_delay(leader) if leader else ()))
+            if status.problem:
+                print_lines(f"Replica {status.replica_id} leads: {status.problem}")
+        time.sleep(POLL_INTERVAL_S)
+    print_lines(format_progress(run), *format_losses(run))

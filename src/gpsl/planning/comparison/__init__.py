@@ -1,0 +1,1 @@
+"""Compares the validation results of two runs."""

@@ -1,0 +1,47 @@
+"""Finds the validation samples that two evaluations have in common."""
+
+from collections.abc import Mapping
+from typing import NamedTuple
+
+import numpy as np
+
+from gpsl.ledger.sample_results import KEY_BYTES
+from gpsl.sampling.draws import Array
+
+
+class Pairs(NamedTuple):
+    """Each array has one entry for each common sample."""
+
+    first_rows: Array
+    second_rows: Array
+    clients: Array
+    groups: Array
+
+
+def pair_samples(first: Mapping[int, bytes], second: Mapping[int, bytes]) -> Pairs:
+    """The arguments are `SampleResults.keys`. The n-th repetition of a key is paired with its n-th one."""
+    first_starts, second_starts = map(list_first_rows, (first, second))
+    parts = [np.zeros((4, 0), np.int64)]
+    for client in sorted(first.keys() & second.keys()):
+        keys = [np.frombuffer(side[client], "<u8") for side in (first, second)]
+        first_ids, second_ids = map(_identify_samples, keys)
+        _, first_rows, second_rows = np.intersect1d(first_ids, second_ids, True, return_indices=True)
+        rows = first_rows + first_starts[client], second_rows + second_starts[client]
+        groups = (keys[0][first_rows] & 0xFF).astype(np.int64)
+        parts.append(np.stack([*rows, np.full(len(groups), client), groups]))
+    return Pairs(*np.concatenate(parts, axis=1))
+
+
+def list_first_rows(keys: Mapping[int, bytes]) -> dict[int, int]:
+    starts = np.cumsum([0, *(len(value) // KEY_BYTES for value in keys.values())])
+    return dict(zip(keys, starts.tolist(), strict=False))
+
+
+def _identify_samples(keys: Array) -> Array:
+    """Return a distinct value for each row. It omits the group, because only one Task may know patients."""
+    hashes = keys >> np.uint64(8)
+    order = np.argsort(hashes, kind="stable")
+    repetitions = np.empty(len(keys), np.uint64)
+    repetitions[order] = np.arange(len(keys)) - np.searchsorted(hashes[order], hashes[order])
+    identities: Array = hashes + repetitions * np.uint64(0x9E3779B97F4A7C15)
+    return identities

@@ -1,0 +1,43 @@
+"""A validation sample keeps its key across runs, and only its client can compute that key."""
+
+import pytest
+
+from gpsl.ledger.sample_results import KEY_BYTES
+from tests.client.split_clinic import Clinic
+from tests.client.test_sample_identity import NumberedSamples, get_numbers
+
+
+class UnreadableSample(NumberedSamples):
+    def __getitem__(self, index):
+        if self.numbers[index] == 105:
+            raise ValueError
+        return super().__getitem__(index)
+
+
+def list_keys(clinic, validation):
+    """Start a run, and return the key of each validated sample, by its number."""
+    clinic.start_run()
+    clinic.run_epoch(NumberedSamples(range(20), validation.sample_ids is not None), validation)
+    keys, numbers = clinic.reply.sample_keys, get_numbers(clinic.reply)
+    assert len(keys) == KEY_BYTES * len(numbers)
+    return {number: keys[KEY_BYTES * row :][:KEY_BYTES] for row, number in enumerate(numbers)}
+
+
+@pytest.mark.parametrize("has_ids", [False, True])
+def test_key_follows_its_sample_and_depends_on_the_salt(tmp_path, has_ids):
+    clinic = Clinic(tmp_path)
+    keys = list_keys(clinic, NumberedSamples(range(100, 130), has_ids))
+    later_keys = list_keys(clinic, UnreadableSample(range(139, 102, -1), has_ids, offset=has_ids))
+    assert {number for number, _ in keys.items() & later_keys.items()} == set(range(103, 130)) - {105}
+    assert len({*keys.values(), *later_keys.values()}) == 40
+    clinic.replace_host(b"another key")
+    assert set(keys.values()).isdisjoint(
+        list_keys(clinic, NumberedSamples(range(100, 130), has_ids)).values()
+    )
+
+
+def test_samples_of_a_patient_share_their_group(tmp_path):
+    validation = NumberedSamples(range(100, 160), has_ids=True)
+    validation.sample_groups = [number // 3 for number in validation.numbers]
+    groups = {(number // 3, key[0]) for number, key in list_keys(Clinic(tmp_path), validation).items()}
+    assert len(groups) == len(set(validation.sample_groups)) and len({group for _, group in groups}) > 10

@@ -1,0 +1,136 @@
+"""The trainer's per-sample results give each Task's own metrics on the samples that two runs share."""
+
+import pytest
+import torch
+
+import gpsl
+from gpsl.client.passes.engine import ClientEngine
+from gpsl.errors import GpslError
+from gpsl.ledger.sample_results import GROUP_COUNT, decode_sample_results
+from gpsl.ledger.state import PastRun
+from gpsl.model.metrics import compute_default_metrics
+from gpsl.model.tensors import encode_tensor
+from gpsl.planning.comparison import comparison
+from gpsl.planning.comparison.comparison import ComparedRun, compare_evaluations
+from gpsl.replica.messages import trainer_messages as messages
+from gpsl.replica.trainer.engine import TrainingEngine
+from gpsl.replica.trainer.evaluation.evaluator import Evaluator
+from gpsl.settings import PipelineSettings, RunSettings, TrainingSettings
+from tests.replica.trainer.test_trainer import CPU
+
+GENERATOR = torch.Generator().manual_seed(1)
+LABELS = (torch.rand(300, 1, generator=GENERATOR) < 0.4).float()
+SCORES = {
+    name: torch.randn(300, 1, generator=GENERATOR) + scale * LABELS for name, scale in (("a", 0), ("b", 3))
+}
+
+
+class Server(torch.nn.Module):
+    def __init__(self, width):
+        super().__init__()
+        self.scale, self.width = torch.nn.Parameter(torch.ones(())), width
+
+    def forward(self, inputs):
+        self.last_pass_count = 1
+        return {"logits": self.scale * inputs, "features": inputs.repeat(1, self.width), "scale": self.scale}
+
+
+class ScoreTask(gpsl.Task):
+    def build_client_model(self):
+        return torch.nn.Linear(1, 1)
+
+    def build_server_model(self):
+        self.server = Server(self.config.get("width", 1))
+        return self.server
+
+    def build_optimizer(self, parameters):
+        return torch.optim.SGD(parameters, 0.1)
+
+    def compute_loss(self, outputs, labels):
+        loss = torch.nn.functional.binary_cross_entropy_with_logits(outputs["logits"], labels)
+        return loss + self.config.get("penalty", 0) * getattr(self.server, "last_pass_count", 0)
+
+    def load_dataset(self, client):
+        return []
+
+
+class SelectingTask(ScoreTask):
+    def select_metric_inputs(self, outputs, labels):
+        return outputs["logits"].sum(0) if self.config.get("is_summed") else outputs["logits"], labels
+
+
+class InlinePool(comparison.WorkerPool):
+    def submit_call(self, function, request):
+        result = function(request)
+        return self._executor.submit(lambda: result)
+
+
+@pytest.fixture(autouse=True)
+def use_inline_pool(monkeypatch):
+    monkeypatch.setattr(comparison, "WorkerPool", InlinePool)
+
+
+def evaluate_scores(name, client_rows, keyless_clients=(), task="ScoreTask", **config):
+    """`client_rows` has each client's indices of `SCORES[name]`. Return the run, with or without results."""
+    settings = RunSettings(TrainingSettings(16, task=f"{__name__}:{task}"), task=config)
+    layout = ClientEngine(settings, CPU).measure_layout(torch.zeros(2, 1), torch.zeros(2, 1))
+    engine = TrainingEngine(settings, CPU)
+    engine.initialize_state(PipelineSettings(), 1, None)
+    evaluator, state = Evaluator(settings, engine.model, CPU), engine.encode_state()
+    requests = [messages.BeginEvaluation(1, layout, b"", 1)]
+    for client, rows in enumerate(map(list, client_rows)):
+        keys = b"".join(bytes([row % GROUP_COUNT]) + row.to_bytes(7) for row in rows)
+        tensors = encode_tensor(SCORES[name][rows]), encode_tensor(LABELS[rows])
+        requests.append(
+            messages.EvaluateRows(1, client, *tensors, None, True, keys * (client not in keyless_clients))
+        )
+    for request in [*requests, messages.FinishEvaluation(1, 0, [], True)]:
+        reply = evaluator.handle_request(request, lambda _: state)
+    run = PastRun(b"", settings, 0, [], reply.result, max_sample_counts={0: 50, 1: 7, 2: 20})
+    return ComparedRun(run, reply.samples and decode_sample_results(reply.samples.content), None)
+
+
+def test_metrics_are_those_of_the_common_samples():
+    first = evaluate_scores("a", [range(100), range(100, 200), range(200, 300)])
+    second = evaluate_scores("b", [range(99, 9, -1), range(100, 200), range(200, 300)], keyless_clients=[2])
+    result = compare_evaluations(first, second)
+    for subset, clients, rows in (
+        (result.pooled, [0, 1], slice(10, 200)),
+        (result.smallest_clients, [1], slice(100, 200)),
+    ):
+        assert (subset.clients, subset.sample_count) == (clients, rows.stop - rows.start)
+        expected = [compute_default_metrics(SCORES[name][rows], LABELS[rows])["auroc_mean"] for name in "ab"]
+        auroc = subset.metrics["auroc_mean"]
+        assert [auroc.a, auroc.b] == pytest.approx(expected) and "loss" in subset.metrics
+        assert 0.2 < auroc.interval[0] < auroc.difference < auroc.interval[1]
+
+
+@pytest.mark.parametrize("options", [{"penalty": 1}, {"task": "SelectingTask", "width": 2000}])
+def test_loss_that_the_stored_outputs_do_not_reproduce_is_omitted(options):
+    first, second = evaluate_scores("a", [range(50)]), evaluate_scores("b", [range(50)], **options)
+    assert list(compare_evaluations(first, second).pooled.metrics) == ["auroc_mean", "auroc_0"]
+
+
+def test_default_metrics_are_compared_on_a_host_without_the_task(monkeypatch):
+    runs = [evaluate_scores(name, [range(50)]) for name in "ab"]
+    monkeypatch.delitem(globals(), "ScoreTask")
+    result = compare_evaluations(*runs)
+    assert list(result.pooled.metrics) == ["auroc_mean", "auroc_0"] and "ScoreTask" in result.task_problems[0]
+
+
+def test_runs_without_a_common_sample_are_refused():
+    with pytest.raises(GpslError, match="no validation sample in common"):
+        compare_evaluations(evaluate_scores("a", [range(50)]), evaluate_scores("b", [range(50, 99)]))
+
+
+@pytest.mark.parametrize(
+    ("options", "reason"),
+    [
+        ({"width": 2000}, "over 1,024 output and label values"),
+        ({"keyless_clients": [0]}, "its policy allows"),
+        ({"task": "SelectingTask", "is_summed": True}, "one row for each sample"),
+    ],
+)
+def test_evaluation_succeeds_if_its_samples_cannot_be_stored(options, reason):
+    run, results, _ = evaluate_scores("a", [range(50)], **options)
+    assert results is None and reason in run.evaluation.samples_problem and "loss" in run.evaluation.metrics

@@ -1,0 +1,82 @@
+"""The runs of `gpsl evaluate`. The checkers compare each client's metric with that of the given weights."""
+
+import dataclasses
+
+import pytest
+from msgspec.structs import replace
+
+from gpsl.client.policy import ClientPolicy
+from gpsl.ledger import commands
+from gpsl.protocol import operator_messages as api
+from tests.simulations.cluster.faults import ClusterFaultInjector
+from tests.simulations.cluster.scenario import draw_scenario
+from tests.simulations.cluster.simulation import run_scenario
+from tests.simulations.cluster.test_liveness import disable_logging  # noqa: F401
+from tests.simulations.cluster.test_task_packages import SETTINGS, build_scenario
+from tests.simulations.cluster.worker import HashWorker
+
+FIELDS = {"has_validation": True, "initial_state": (11, 12)}
+
+
+class FaultlessInjector(ClusterFaultInjector):
+    def __init__(self, simulation):
+        super().__init__(simulation)
+        self._is_active = False
+
+
+def list_commands(simulation, command_type):
+    entries = simulation.cluster.checker.committed_entries
+    decoded = (commands.decode_record(entry.payload).command for entry in entries if entry.payload)
+    return [command for command in decoded if isinstance(command, command_type)]
+
+
+@pytest.mark.parametrize("seed", [0, 1, *(pytest.param(s, marks=pytest.mark.slow) for s in range(2, 12))])
+def test_evaluations_commit_no_step_under_random_faults(seed):
+    scenario = draw_scenario(seed)
+    training = replace(scenario.runs[0], training=replace(scenario.runs[0].training, max_steps=4))
+    runs = [training.disable_training(), training, training.disable_training()]
+    scenario = dataclasses.replace(scenario, runs=runs, is_queued=True, fault_duration=25.0, **FIELDS)
+    simulation = run_scenario(seed, scenario, ClusterFaultInjector)
+    evaluations = [run for run in simulation.history.runs.values() if run.is_evaluation]
+    assert [run.reference.step_count for run in evaluations] == [0, 0]
+    assert sum(run.evaluated_step == 0 for run in evaluations) >= 2 - len(
+        list_commands(simulation, commands.StopRun)
+    )
+
+
+def test_evaluation_covers_every_client_after_a_failover_and_an_outage(tmp_path, monkeypatch):
+    run_validation, faults = HashWorker.run_validation, ["leader", "client"]
+
+    def inject_fault(worker, request):
+        if faults and worker._index == 3:
+            simulation = worker._client.simulation
+            if faults.pop() == "client":
+                worker._client.mark_disturbed(2.0)
+                worker._client.defect = "exception"
+                simulation.cluster.scheduler.schedule(1.0, setattr, worker._client, "defect", None)
+            else:
+                simulation.cluster.scheduler.schedule(0.0, simulation.cluster.get_leader().crash_and_restart)
+        return run_validation(worker, request)
+
+    monkeypatch.setattr(HashWorker, "run_validation", inject_fault)
+    scenario = dataclasses.replace(build_scenario(tmp_path, SETTINGS.disable_training()), **FIELDS)
+    (result,) = list_commands(run_scenario(1, scenario, FaultlessInjector), commands.RecordEvaluation)
+    assert not faults and [client.sample_count for client in result.clients] == [1, 2, 3]
+
+
+def test_evaluation_omits_a_refusing_client_only_on_the_operators_order(tmp_path):
+    class AcceptingInjector(FaultlessInjector):
+        def __init__(self, simulation):
+            super().__init__(simulation)
+            self._scheduler.schedule(15.0, self._accept_loss)
+
+        def _accept_loss(self):
+            simulation = self._simulation
+            assert not list_commands(simulation, commands.RecordEvaluation)
+            simulation.operator.submit_request(api.AcceptLoss(simulation._status.leader.guarded_loss))
+            simulation.clients[3].has_failed_permanently = True  # It never receives the chain.
+
+    scenario = build_scenario(tmp_path, SETTINGS.disable_training(), last_policy=ClientPolicy("signed", 1))
+    simulation = run_scenario(1, dataclasses.replace(scenario, **FIELDS), AcceptingInjector)
+    (result,) = list_commands(simulation, commands.RecordEvaluation)
+    assert result.missing_clients == [3] and result.sample_count == 3
