@@ -1,13 +1,15 @@
 """`gpsl client`."""
 
 import os
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
 import typer
 
 from gpsl.cli.common import DEFAULT_TIMEOUT_S, exit_on_signals, print_lines
-from gpsl.errors import ConfigurationError, GpslError
+from gpsl.errors import ConfigurationError, GpslError, TaskError
 
 if TYPE_CHECKING:
     from gpsl.client.check import DatasetScan
@@ -83,7 +85,9 @@ def run_client(
     if data_dir and not (leave or restart_state or data_dir.is_dir()):
         raise ConfigurationError(f"--data-dir {data_dir} is not a directory")
     if check:
-        check_client(bundle, _load_check_settings(bundle, config, task), data_dir, device, policy)
+        settings = _load_check_settings(bundle, config, task)
+        with _explain_missing_task(settings.training.task, "run `gpsl package check` once a run has started"):
+            check_client(bundle, settings, data_dir, device, policy)
         return
 
     from gpsl.client.connection.runner import ClientConfig
@@ -109,7 +113,8 @@ def run_client(
     configure_logging("client")
     directory = WorkingDirectory()
     if restart_state is None and policy.task_source == "local":
-        with directory:
+        delivery_hint = 'pass a --policy whose task_source is not "local"'
+        with directory, _explain_missing_task(client_config.task_name, delivery_hint):
             import_task_class(client_config.task_name)
     process = ProcessContext(select_device(device), directory, environment, restart_state)
     if leave:
@@ -117,6 +122,21 @@ def run_client(
         print_lines("The departure has committed. Starting the client again requests its return.")
     else:
         run_event_loop(serve_client(client_config, process, bundle.expires_at))
+
+
+@contextmanager
+def _explain_missing_task(task_name: str, delivery_hint: str) -> Iterator[None]:
+    """Append the remedies to a `TaskError` if the Task's own module, and not a library, is missing."""
+    try:
+        yield
+    except TaskError as error:
+        cause, module_name = error.__cause__, task_name.partition(":")[0]
+        if not (isinstance(cause, ModuleNotFoundError) and f"{module_name}.".startswith(f"{cause.name}.")):
+            raise
+        raise TaskError(
+            f"{error}. Put the Task in the working directory or on PYTHONPATH. If the operator delivers it, "
+            + delivery_hint
+        ) from cause
 
 
 def _load_check_settings(bundle: "Bundle", config: Path | None, task: str | None) -> "RunSettings":
