@@ -145,7 +145,8 @@ def _write_words(
     magnitudes = [float(np.abs(values[tensor]).max(initial=0)) for tensor in tensors]
     if not all(map(math.isfinite, magnitudes)):
         return False
-    scaled, bound_words = values.astype(np.float64), words[len(values) : -2].reshape(len(tensors), -1)
+    scaled = values.astype(np.float64)
+    bound_words = words[len(values) : -2].reshape(-1, len(_BOUND_UNITS) + 1)
     for index, (magnitude, unit) in enumerate(zip(magnitudes, units, strict=True)):
         tensor = scaled[tensors[index]]
         if not magnitude and all(map(is_unused_marker, tensor[:1])):
