@@ -45,3 +45,10 @@ The second row gains because its records now count toward the size from which pr
 **What still grows.** 24 bytes for each window, the evaluations, the drops, and one pool of 8 bytes a client for each membership change.
 
 **A wrong guess.** The first test of memory growth failed with 450 bytes a step. I blamed the cache of weights digests, but the chain check read whole files.
+
+## Uploaded rows of a large client
+
+With the row store, every segment read all upload records of its epoch, and built arrays as long as the client's sample list. That is quadratic in
+the largest client. For 25.6 million samples at 3 clients, the audit took 144 CPU seconds. Now a segment without stored rows skips the upload
+files, and the others keep only the records that overlap their ranks: 45 CPU seconds (one run each, on a loaded host).
+Keeping freed memory in the heap, as the trainer does, gained nothing: the remaining system time is that of forking for each segment.

@@ -54,6 +54,8 @@ class EvidenceCheck:
         self.record_counts = [0] * len(self.history.client_names)
         self._file_indices: list[dict[str, list[FileIndex]]] = [{} for _ in self.history.client_names]
         self._segments = Segments(self.history)
+        self._epoch_segments = list(map(self._find_epoch_segments, range(len(self.history.epochs) + 1)))
+        """The segments of each epoch, and last those for the uploads of epochs that have not opened."""
         self._scanner = RecordScanner(
             "samples-*", msgspec.msgpack.Decoder(SampleRecord), self.history.batch_size, self._find_segments
         )
@@ -115,7 +117,9 @@ class EvidenceCheck:
             file_indices[scanner.file_pattern] = [file.file_index for file in files]
             return files
 
-        files, upload_files = read_files(self._scanner), [f.records for f in read_files(self._upload_scanner)]
+        files = read_files(self._scanner)
+        needs_uploads = uploads or any(segments.start == segment.index for segments in self._epoch_segments)
+        upload_files = [file.records for file in read_files(self._upload_scanner)] if needs_uploads else []
         for file in files:
             self.chains.check_weights(name, file.records, findings)
         record_by_epoch = {r.epoch: r for records in upload_files for r in records}
@@ -134,10 +138,18 @@ class EvidenceCheck:
 
     def _find_upload_segments(self, records: list[UploadRecord]) -> range:
         """Any row of an epoch may have any rank, so a record belongs to all segments of its epoch."""
-        history, epochs = self.history, [max(record.epoch, 0) for record in records]
+        epochs = [record.epoch for record in records]
+        first, last = (
+            self._epoch_segments[min(max(epoch, 0), len(self.history.epochs))]
+            for epoch in (min(epochs), max(epochs))
+        )
+        return range(first.start, last.stop)
+
+    def _find_epoch_segments(self, epoch: int) -> range:
+        history = self.history
         start_row, stop_row = (
-            history.epochs[epoch].first_row if epoch < len(history.epochs) else len(history.row_clients)
-            for epoch in (min(epochs), max(epochs) + 1)
+            history.epochs[index].first_row if index < len(history.epochs) else len(history.row_clients)
+            for index in (epoch, epoch + 1)
         )
         steps = np.array([start_row, max(start_row, stop_row - 1)]) // history.batch_size
         first, last = (np.searchsorted(history.window_steps, steps, "right") - 1).tolist()

@@ -141,17 +141,32 @@ class UploadDecoder:
                 "P2", f"in epoch {allocation.epoch}, client {name!r} uploaded invalid ranks"
             )
             return None
+        positions = self._row_positions[rows - self._segment.rows.start]
+        row_ranks = replay_ranks(
+            allocation, self._history.settings.training.get_order_seed(), client, positions
+        )
+        min_rank, max_rank = int(row_ranks.min()), int(row_ranks.max())
+        records = [
+            (number, record)
+            for number, record in records
+            if min_rank - len(record.indices) // UINT32.itemsize < record.first_rank <= max_rank
+        ]
+        if not records:
+            return None
         lengths = np.array([len(record.indices) // UINT32.itemsize for _, record in records])
         starts = np.cumsum(lengths) - lengths
         ranks = np.arange(lengths.sum()) + np.repeat([r.first_rank for _, r in records] - starts, lengths)
         indices = np.frombuffer(b"".join([record.indices for _, record in records]), UINT32)
-        index_by_rank = np.zeros(allocation.sample_count, UINT32)
+        # The next arrays begin at `first_rank`, so that their size is that of the segment, not of the epoch.
+        first_rank = int(ranks.min(initial=min_rank))
+        ranks, row_ranks = ranks - first_rank, row_ranks - first_rank
+        index_by_rank = np.zeros(int(ranks.max(initial=max_rank - first_rank)) + 1, UINT32)
         index_by_rank[ranks] = indices
         if (is_different := index_by_rank[ranks] != indices).any():
             findings.add_violation(
                 "P1",
-                f"client {name!r} uploaded two different samples for rank {ranks[is_different][0]} "
-                f"of epoch {allocation.epoch}",
+                f"client {name!r} uploaded two different samples for rank "
+                f"{first_rank + ranks[is_different][0]} of epoch {allocation.epoch}",
             )
         unreadable = [
             start + row
@@ -159,10 +174,8 @@ class UploadDecoder:
             for row in record.unreadable_rows
         ]
         file_numbers = np.delete(np.repeat([number for number, _ in records], lengths), unreadable)
-        upload_by_rank = np.full(allocation.sample_count, -1)
+        upload_by_rank = np.full(len(index_by_rank), -1)
         np.maximum.at(upload_by_rank, np.delete(ranks, unreadable), np.arange(len(file_numbers)))
-        rank_by_position = replay_ranks(allocation, self._history.settings.training.get_order_seed(), client)
-        row_ranks = rank_by_position[self._row_positions[rows - self._segment.rows.start]]
         is_uploaded = upload_by_rank[row_ranks] >= 0
         rows, row_ranks = rows[is_uploaded], row_ranks[is_uploaded]
         labels = np.frombuffer(b"".join([record.labels for _, record in records]), np.uint8)

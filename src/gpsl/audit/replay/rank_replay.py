@@ -9,15 +9,14 @@ from gpsl.audit.replay.substitute_replay import SPLIT_MIX_INCREMENT, mix_bits
 from gpsl.ledger.commands import Allocation
 
 
-def replay_ranks(allocation: Allocation, seed: int, client: int) -> Array:
-    """Return the rank of each position: those of the head, and then all others in order."""
-    ranks = np.arange(allocation.sample_count)
+def replay_ranks(allocation: Allocation, seed: int, client: int, positions: Array) -> Array:
+    """Return the ranks of `positions`. An order has the ranks of its head first, and then all others."""
     if not allocation.head_count:
-        return ranks
+        return positions.astype(np.int64)
 
     def compute_sort_keys(kind: str) -> Array:
         key = f"gpsl/{kind}/{seed}/{allocation.epoch}/{client}"
-        return np.frombuffer(hashlib.shake_128(key.encode()).digest(8 * len(ranks)), "<u8")
+        return np.frombuffer(hashlib.shake_128(key.encode()).digest(8 * allocation.sample_count), "<u8")
 
     if not (head := list(allocation.head_indices)):
         keys = compute_sort_keys("head")
@@ -26,7 +25,8 @@ def replay_ranks(allocation: Allocation, seed: int, client: int) -> Array:
     head = [index for index in head if index not in allocation.excluded][: allocation.head_count]
     keys = compute_sort_keys("order")
     head_ranks = [np.count_nonzero(keys[:i] <= keys[i]) + np.count_nonzero(keys[i:] < keys[i]) for i in head]
-    return np.concatenate([np.array(head_ranks, np.int64), np.delete(ranks, head_ranks)])
+    ranks = np.concatenate([np.array(head_ranks, np.int64), np.delete(np.arange(len(keys)), head_ranks)])
+    return ranks[positions]
 
 
 def replay_row_checksum(clients: Array, indices: Array) -> int:
