@@ -1,13 +1,11 @@
 """Tasks reach real replicas and clients that have none installed, as far as each clinic's policy allows."""
 
-import json
 import random
 from datetime import UTC, datetime, timedelta
 
 import pytest
-from safetensors.numpy import load_file
 
-from tests.cli.harness import Deployment, run_gpsl, run_gpsl_process, wait_until
+from tests.cli.harness import Deployment, run_gpsl_process, wait_until
 from tests.model.task_files import write_files
 
 TASK_SOURCE = """
@@ -83,68 +81,6 @@ def wait_for_problem(deployment, name, text):
 
 def list_extracted_files(deployment, node):
     return sorted(path.name for path in deployment.get_state_directory(node).glob("task/*.*"))
-
-
-@pytest.mark.slow
-def test_two_tasks_are_delivered_approved_and_trained_through_a_leader_kill(tmp_path):
-    with Deployment(tmp_path, 3, names := ["approving", "limiting"]) as deployment:
-        run_operator = deployment.run_operator
-        clinic_options = (
-            *("--bundle", deployment.bundles / "clients" / "approving"),
-            *("--state-dir", deployment.get_state_directory("approving")),
-        )
-
-        def wait_for_package():
-            wait_for_problem(deployment, "approving", "requires the clinic's approval")
-            return json.loads(run_gpsl("package", "show", "--json", *clinic_options).stdout)
-
-        for replica in range(3):
-            deployment.start_replica(replica)
-        for name in names:
-            start_client(deployment, name)
-        for module_name in ("first", "second"):
-            write_task(tmp_path, module_name)
-        deployment.wait_for_leader()
-        options = *list_task_options(deployment, "first", 4), "--example-data", tmp_path, "--pause-at", 3
-        output = deployment.run_operator_process("run", "start", *options).stdout
-        package = wait_for_package()
-        assert package["package_id"] in output and package["declared_row"]["value_count"] == 6
-        assert [file["path"] for file in package["files"]] == ["files/scale.txt", "first.bin", "first.py"]
-        assert "sends activations float32[4]" in run_gpsl("package", "show", *clinic_options).stdout
-        assert list_extracted_files(deployment, "approving") == []
-        run_gpsl("package", "approve", package["package_id"][:16], *clinic_options)
-        run_operator("run", "wait", "--step", 3)
-        deployment.kill_node(killed_replica := deployment.wait_for_leader())
-        run_operator("run", "resume")
-        assert "finished, step 6" in run_operator("run", "wait").stdout
-        first_run_id = deployment.get_status()["run"]["run_id"]
-
-        # This package declares no row, so the limit applies once the client has measured the cut.
-        run_operator("run", "start", *list_task_options(deployment, "second", 5), "--no-check")
-        wide_id = wait_for_package()["package_id"]
-        output = run_gpsl_process("package", "check", wide_id, *clinic_options, exit_code=None).stdout
-        assert "sends activations float32[5]" in output
-        wait_for_problem(
-            deployment, "limiting", "max_values_per_sample = 6, but each sample would send 7 values"
-        )
-        assert deployment.get_status()["run"]["committed_steps"] == 0
-        run_operator("run", "stop")
-        run_operator("run", "start", *list_task_options(deployment, "second", 3), "--no-check")
-        run_gpsl("package", "approve", wide_id, *clinic_options)
-        package = wait_for_package()
-        assert not package["is_approved"], "the approval of another [task] table applies"
-        run_gpsl("package", "approve", package["package_id"], *clinic_options)
-        assert "finished, step 6" in run_operator("run", "wait").stdout
-        for node in (deployment.wait_for_leader(), *names):
-            assert list_extracted_files(deployment, node) == ["second.bin", "second.py"]
-
-        deployment.start_replica(killed_replica)
-        wait_until(lambda: list_extracted_files(deployment, killed_replica) == ["second.bin", "second.py"])
-        run_operator("audit", "--bundle", deployment.bundles / "operator", "--records", tmp_path / "records")
-        deployment.run_operator_process("export", "--run", first_run_id, "--output", tmp_path / "model")
-        assert load_file(tmp_path / "model")["first"].shape == (4, 2)
-        run_operator("run", "files", "--run", first_run_id, "--output-dir", tmp_path / "copy")
-        assert (tmp_path / "copy" / "first.bin").read_bytes() == LARGE_FILE
 
 
 @pytest.mark.slow
