@@ -145,7 +145,7 @@ def format_progress(run: "RunStatus") -> str:
     parts = ["finished early" if is_early else run.phase, f"step {run.committed_steps:,}"]
     if run.total_steps is not None:
         parts[-1] += f" of {run.total_steps:,} planned"
-    if run.epoch is not None and run.phase != "finished":
+    if run.epoch is not None and run.phase not in ("evaluating", "finished"):
         parts.append(f"epoch index {run.epoch}")
     if run.mean_loss is not None:
         parts.append(f"loss {run.mean_loss:.4f}")

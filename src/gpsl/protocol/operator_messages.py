@@ -29,7 +29,7 @@ from gpsl.settings import (
 )
 from gpsl.transport.framing import Message, UnknownMessage
 
-RunPhase = Literal["starting", "training", "off_hours", "paused", "finished", "stopped"]
+RunPhase = Literal["starting", "training", "evaluating", "off_hours", "paused", "finished", "stopped"]
 RegistrationPurpose = Literal["add", "renew", "admit"]
 """`add` needs a new name, and `renew` a client that is not revoked. `admit` lifts a drop or a revocation."""
 

@@ -1,6 +1,7 @@
 """The runs of `gpsl evaluate`. The checkers compare each client's metric with that of the given weights."""
 
 import dataclasses
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
@@ -10,7 +11,7 @@ from gpsl.ledger import commands
 from gpsl.protocol import operator_messages as api
 from tests.simulations.cluster.faults import ClusterFaultInjector
 from tests.simulations.cluster.scenario import draw_scenario
-from tests.simulations.cluster.simulation import run_scenario
+from tests.simulations.cluster.simulation import Simulation, run_scenario
 from tests.simulations.cluster.test_liveness import disable_logging  # noqa: F401
 from tests.simulations.cluster.test_task_packages import SETTINGS, build_scenario
 from tests.simulations.cluster.worker import HashWorker
@@ -62,6 +63,15 @@ def test_evaluation_covers_every_client_after_a_failover_and_an_outage(tmp_path,
     scenario = dataclasses.replace(build_scenario(tmp_path, SETTINGS.disable_training()), **FIELDS)
     (result,) = list_commands(run_scenario(1, scenario, FaultlessInjector), commands.RecordEvaluation)
     assert not faults and [client.sample_count for client in result.clients] == [1, 2, 3]
+
+
+def test_evaluation_covers_clients_whose_hours_never_overlap(tmp_path):
+    hours = "00:00:10-00:00:15, 00:00:40-00:00:45", "00:00:20-00:00:25, 00:00:50-00:00:55"
+    scenario = build_scenario(tmp_path, SETTINGS.disable_training())
+    scenario = dataclasses.replace(scenario, client_hours=("", "", *hours), **FIELDS)
+    with mock.patch.object(Simulation, "_is_result_delivered", return_value=True):  # Client 2 is off by then.
+        (result,) = list_commands(run_scenario(1, scenario, FaultlessInjector), commands.RecordEvaluation)
+    assert [client.sample_count for client in result.clients] == [1, 2, 3]
 
 
 def test_evaluation_omits_a_refusing_client_only_on_the_operators_order(tmp_path):

@@ -197,7 +197,9 @@ def _iterate_span_jobs(categories: _Categories, batch_size: int) -> Iterator[_Jo
         pools, pool_sizes = np.diff(cumulative, axis=0), np.diff(bounds)
     else:
         pools, pool_sizes = categories.pools, categories.pools.sum(axis=1)
-    fractions = (pools * (np.diff(bounds) / np.maximum(pool_sizes, 1))[:, None]).sum(axis=0) / bounds[-1]
+    fractions = (pools * (np.diff(bounds) / np.maximum(pool_sizes, 1))[:, None]).sum(axis=0) / max(
+        bounds[-1], 1
+    )
 
     def test_spans(span_steps: int, selected: Array) -> list[CountStatistics]:
         span_rows = span_steps * batch_size

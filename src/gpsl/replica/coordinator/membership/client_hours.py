@@ -81,7 +81,7 @@ def _needs_clients_together(run: RunState) -> bool:
     is_prefetched = run.settings.training.max_prefetch_bytes and not (
         run.schedule and run.schedule.trains_client
     )
-    return not (run.is_paused or run.is_finished or is_prefetched)
+    return not (run.is_paused or run.is_finished or run.settings.is_evaluation or is_prefetched)
 
 
 @functools.lru_cache(4096)

@@ -33,7 +33,7 @@ def build_run_status(state: ClusterState, run: RunState, is_off_hours: bool) -> 
         pause_step=run.pause_step,
         sample_order_seed=run.settings.training.get_order_seed(),
         committed_steps=run.step_count,
-        total_steps=run.total_steps or None,
+        total_steps=None if run.settings.is_evaluation else run.total_steps or None,
         epoch=run.epoch.index if run.epoch else None,
         mean_loss=run.mean_loss,
         pipeline=run.initialization.pipeline if run.initialization else None,
@@ -301,4 +301,6 @@ def _get_phase(run: RunState, is_off_hours: bool) -> api.RunPhase:
         return "paused"
     if is_off_hours:
         return "off_hours"
-    return "training" if run.epoch else "starting"
+    if run.epoch is None:
+        return "starting"
+    return "evaluating" if run.settings.is_evaluation else "training"
