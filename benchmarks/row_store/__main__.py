@@ -31,8 +31,9 @@ from gpsl.simulation.workload_files import load_workload
 
 async def run_benchmark(workload, directory, options):
     population = build_population(workload.population, workload.training.seed)
+    launch_options = LaunchOptions(host_count=options.hosts, gateway_count=options.gateways)
     cluster_type = RemoteCluster if options.remote else LocalCluster
-    cluster = cluster_type(workload, population, directory, LaunchOptions(host_count=options.hosts))
+    cluster = cluster_type(workload, population, directory, launch_options)
     try:
         await cluster.start(set(), is_resumed=False)
         measuring = asyncio.create_task(measure_run(cluster, workload, options.lose_leader))
@@ -50,6 +51,7 @@ def main():
     parser.add_argument("--set", action="append", default=[], metavar="SECTION.KEY=VALUE")
     parser.add_argument("--lose-leader", action="store_true")
     parser.add_argument("--hosts", type=int, help="client processes; default: as in gpsl simulate")
+    parser.add_argument("--gateways", type=int, help="of each local replica")
     parser.add_argument("--output-dir", type=Path, help="keep the run here; default: a temporary directory")
     parser.add_argument("--provision", metavar="HOSTS")
     parser.add_argument("--remote", action="store_true")

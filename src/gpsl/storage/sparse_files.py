@@ -14,6 +14,10 @@ from typing import Protocol
 _FILE_PREFIX = "gpsl-rows-"
 _PUNCH_HOLE_MODE = 3
 """FALLOC_FL_KEEP_SIZE | FALLOC_FL_PUNCH_HOLE"""
+_WRITE_AND_WAIT_FLAGS = 7
+"""SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER"""
+MAX_DIRTY_BYTES = 2**25
+"""Of one process. Linux would write gigabytes at once, which delays every fsync of the log."""
 _libc = ctypes.CDLL(None, use_errno=True)
 
 
@@ -56,11 +60,17 @@ class DiskFiles:
         self._directory = directory
         self._path_prefix = str(directory / _FILE_PREFIX)
         self._supports_holes = False
+        self._dirty_sizes: dict[int, int] = {}
+        """By address, in the order of the first write since the file's last writeback."""
+        self._dirty_bytes = 0
 
     def measure_free_bytes(self) -> int:
         """Return the free bytes of the directory's file system. Create the directory if it is missing."""
-        self._directory.mkdir(0o700, exist_ok=True)
-        status = os.statvfs(self._directory)
+        try:
+            status = os.statvfs(self._directory)
+        except FileNotFoundError:
+            self._directory.mkdir(0o700, exist_ok=True)
+            status = os.statvfs(self._directory)
         return status.f_bavail * status.f_frsize
 
     def write_range(self, address: int, offset: int, data: bytes) -> None:
@@ -69,6 +79,10 @@ class DiskFiles:
                 _punch_hole(descriptor, offset, len(data))
                 self._supports_holes = True
             _write_all(descriptor, offset, data)
+        self._dirty_sizes[address] = self._dirty_sizes.get(address, 0) + len(data)
+        self._dirty_bytes += len(data)
+        while self._dirty_bytes > MAX_DIRTY_BYTES:
+            self._write_back(next(iter(self._dirty_sizes)))
 
     def read_range(self, address: int, offset: int, byte_count: int) -> bytes:
         with self._open_file(address, os.O_RDONLY) as descriptor:
@@ -85,6 +99,12 @@ class DiskFiles:
     def delete_all_files(self) -> None:
         for path in self._directory.glob(f"{_FILE_PREFIX}*"):
             path.unlink(missing_ok=True)
+
+    def _write_back(self, address: int) -> None:
+        """An error is ignored: the reader of the data finds it."""
+        self._dirty_bytes -= self._dirty_sizes.pop(address)
+        with contextlib.suppress(OSError), self._open_file(address, os.O_WRONLY) as descriptor:
+            _libc.sync_file_range(descriptor, ctypes.c_int64(0), ctypes.c_int64(0), _WRITE_AND_WAIT_FLAGS)
 
     @contextlib.contextmanager
     def _open_file(self, address: int, flags: int) -> Iterator[int]:

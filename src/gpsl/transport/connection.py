@@ -32,6 +32,8 @@ MAX_BYTES_PER_ITERATION = 2**22
 """Returns control to the event loop during a long transfer to a fast reader."""
 _TCP_LAST_DATA_RECEIVED = struct.Struct("52xI")
 """`tcpi_last_data_recv` of Linux's `struct tcp_info`, in milliseconds."""
+_TCP_ROUND_TRIP = struct.Struct("68xI")
+"""`tcpi_rtt`, in microseconds."""
 
 
 class Connection(asyncio.Protocol):
@@ -93,11 +95,12 @@ class Connection(asyncio.Protocol):
     def get_silence_s(self) -> float:
         """Return the time since the last TCP segment with data, which need not complete a TLS record."""
         silence_s = time.monotonic() - self._received_at
-        if self.is_open and (stream := self.transport.get_extra_info("socket")):
-            with contextlib.suppress(OSError):  # A bandwidth limit relays through a Unix socket.
-                info = stream.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_LAST_DATA_RECEIVED.size)
-                silence_s = min(silence_s, _TCP_LAST_DATA_RECEIVED.unpack(info)[0] / 1000)
-        return silence_s
+        silence_ms = self._read_tcp_info(_TCP_LAST_DATA_RECEIVED)
+        return silence_s if silence_ms is None else min(silence_s, silence_ms / 1000)
+
+    def get_round_trip_s(self) -> float:
+        """Return TCP's smoothed round trip, which no busy process lengthens, or 0 if it is unknown."""
+        return (self._read_tcp_info(_TCP_ROUND_TRIP) or 0) / 1e6
 
     def close(self) -> None:
         """Close after the queued messages are written."""
@@ -152,6 +155,14 @@ class Connection(asyncio.Protocol):
         self._is_paused = False
         # The transport calls this in the middle of its own writing.
         asyncio.get_running_loop().call_soon(self._continue_writing)
+
+    def _read_tcp_info(self, field: struct.Struct) -> int | None:
+        if self.is_open and (stream := self.transport.get_extra_info("socket")):
+            with contextlib.suppress(OSError):  # A bandwidth limit relays through a Unix socket.
+                return int(
+                    field.unpack(stream.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, field.size))[0]
+                )
+        return None
 
     def _queue_item(self, item: memoryview | tuple[Iterator[msgspec.Struct], int], byte_count: int) -> None:
         self._backlog.append(item)

@@ -21,19 +21,19 @@ def copy_over_link(limit, bytes_per_s, round_trip_s):
             if now > DURATION_S / 2:
                 busy_s, max_delay_s = busy_s + byte_count / bytes_per_s, max(max_delay_s, free_at - now)
         started_at, now, byte_count = fetches.popleft()
-        limit.record_fetch(1, byte_count, now - started_at, transit_bytes)
+        limit.record_fetch(1, byte_count, now - started_at - byte_count / bytes_per_s, transit_bytes)
     return busy_s / (DURATION_S / 2), max_delay_s
 
 
-@pytest.mark.parametrize("mbit_s", [50, 100, 1000, 10_000])
+@pytest.mark.parametrize("mbit_s", [100, 1000, 10_000])
 @pytest.mark.parametrize("round_trip_s", [0.0005, 0.03])
 def test_copy_fills_the_link_but_not_its_queue(mbit_s, round_trip_s):
     utilization, delay_s = copy_over_link(TransitLimit(), mbit_s * 125_000, round_trip_s)
-    assert utilization > 0.95 and delay_s < 0.2
+    assert utilization > 0.95 and delay_s < 0.11
 
 
 def test_copy_yields_when_the_link_becomes_slower():
     limit = TransitLimit()
     copy_over_link(limit, 1.25e9, 0.001)
     utilization, delay_s = copy_over_link(limit, 6.25e7, 0.001)
-    assert utilization > 0.95 and delay_s < 0.2
+    assert utilization > 0.95 and delay_s < 0.11

@@ -105,6 +105,9 @@ class Endpoint:
     def get_unsent_bytes(self):
         return BACKLOG_BYTES if self.outgoing.is_held() else 0
 
+    def get_round_trip_s(self):
+        return 1.0 if self.outgoing.is_held() else 0.01
+
     def set_max_frame_bytes(self, max_frame_bytes):
         pass
 

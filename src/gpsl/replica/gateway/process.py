@@ -80,6 +80,7 @@ async def serve_gateway(config: GatewayConfig, coordinator_socket: socket.socket
 
     credentials = Credentials.from_directory(Path(config.bundle_directory))
     signer = RevocationSigner(credentials)
+    disk = DiskFiles(Path(config.prefetch_directory))
     gateway = Gateway(
         events.add_event,
         lambda run_id: ChainFile(files.get_chain_path(run_id)),
@@ -90,8 +91,7 @@ async def serve_gateway(config: GatewayConfig, coordinator_socket: socket.socket
         read_blob_range=functools.partial(read_blob_range, files.consensus_directory),
         timers=Timers(time.monotonic, loop.call_later),
         storage=BlockStorage(
-            MemoryFiles(config.row_descriptor),
-            DiskThread(DiskFiles(Path(config.prefetch_directory))).submit_job,
+            MemoryFiles(config.row_descriptor), DiskThread(disk).submit_job, DiskThread(disk).submit_job
         ),
         dial_peer=PeerDialer(credentials).dial_peer,
     )

@@ -26,6 +26,8 @@ class CopiedBlocks(Message):
     transfer_id: int
     plaintext: memoryview
     """The blocks before the first one that is missing or damaged."""
+    round_trip_s: float
+    """Of the sender's side of the connection. 0 if it is unknown."""
 
 
 CopyRequest = InventoryUpdate | ReadBlocks

@@ -106,6 +106,8 @@ class BlocksStored(Message, gc=False):
     """Why the blocks went to memory although the transfer named the disk."""
     unreadable_detail: str = ""
     """The kind of error of the rows that are marked as unreadable, if any."""
+    round_trip_s: float = 0.0
+    """As in `CopiedBlocks`, for blocks from a peer."""
 
 
 class TransferAborted(Message):

@@ -21,7 +21,7 @@ from gpsl.replica.coordinator.environment import Environment, broadcast_command
 from gpsl.replica.coordinator.prefetch.intervals import IntervalSet
 from gpsl.replica.coordinator.prefetch.store import RowStore, Transfer, TransferEvent
 from gpsl.replica.coordinator.prefetch.streams import Stream, StreamKey, find_allocation
-from gpsl.replica.coordinator.prefetch.transit_limit import TransitLimit
+from gpsl.replica.coordinator.prefetch.transit_limit import BYTES_PER_CONNECTION, TransitLimit
 from gpsl.replica.coordinator.prefetch.weights import has_final_weights
 from gpsl.replica.messages import store_messages as local
 from gpsl.replica.messages.row_blocks import BlockRange, StreamFile
@@ -136,9 +136,10 @@ class RowCopier:
         if (fetch := self._fetches.get(event.transfer_id)) is None or not fetch.transfer.has_ended:
             return
         peer, now = self._peers.get(fetch.replica_id), self._environment.get_time()
-        if isinstance(event, local.BlocksStored):
-            latency_s = now - fetch.started_at
-            self._limit.record_fetch(fetch.replica_id, fetch.byte_count, latency_s, self._transit_bytes)
+        if isinstance(event, local.BlocksStored) and event.round_trip_s:
+            self._limit.record_fetch(
+                fetch.replica_id, fetch.byte_count, event.round_trip_s, self._transit_bytes
+            )
         self._transit_bytes -= self._fetches.pop(event.transfer_id).byte_count
         if isinstance(event, local.TransferAborted) and event.failure:
             stream, blocks = fetch.transfer.stream, fetch.transfer.destination
@@ -259,8 +260,9 @@ class RowCopier:
             replica_id, transfer, source.file.key, block_count * block_bytes, now
         )
         self._transit_bytes += block_count * block_bytes
+        connection_count = max(self._limit.connection_count, self._transit_bytes // BYTES_PER_CONNECTION)
         self._environment.send_to_gateway(
-            transfer.transfer_id % self._environment.gateway_count,
+            transfer.transfer_id % min(connection_count, self._environment.gateway_count),
             local.FetchBlocks(transfer.transfer_id, replica_id, source, transfer.destination),
         )
         return True

@@ -1,13 +1,13 @@
 """Encrypts, writes, reads and deletes the blocks of the row store.
 
 Rules:
-- A job that uses the disk runs on the disk thread, in order. Any other runs at once, so rows in memory never
-  wait for the disk.
+- Writes and deletions on the disk run on one thread, in order, and reads on another, so that they do not
+  wait behind a backlog of uploads. Any other job runs at once, so rows in memory never wait for the disk.
+- The threads only make system calls. Each AES call there would pass the GIL back and forth.
 - A block that the disk cannot take goes to memory.
 - A block is returned only if it authenticates under its stream's key and its own number.
 """
 
-import contextlib
 import logging
 import os
 from collections.abc import Callable, Sequence
@@ -38,14 +38,17 @@ class WriteResult(NamedTuple):
 
 
 class BlockStorage:
-    def __init__(self, memory: SparseFiles, submit_job: SubmitJob) -> None:
+    def __init__(
+        self, memory: SparseFiles, submit_job: SubmitJob, submit_read: SubmitJob | None = None
+    ) -> None:
         self.reserved_disk_bytes = 0
         self._memory = memory
         self._submit_job = submit_job
+        self._submit_read = submit_read or submit_job
         self._submitted_count = self._finished_count = self._checked_count = 0
 
     def check_backlog(self) -> bool:
-        """Return whether a disk job has been unfinished since before the previous call."""
+        """Return whether a write or a deletion has been unfinished since before the previous call."""
         has_backlog, self._checked_count = self._finished_count < self._checked_count, self._submitted_count
         return has_backlog
 
@@ -65,15 +68,23 @@ class BlockStorage:
     def write_blocks(
         self, blocks: BlockRange, plaintext: memoryview, on_written: Callable[[WriteResult], None]
     ) -> None:
-        self.run_job(blocks.uses_disk, lambda disk: self._write_range(disk, blocks, plaintext), on_written)
+        data = _encrypt_blocks(blocks, plaintext)
+        self.run_job(blocks.uses_disk, lambda disk: self._write_range(disk, blocks, data), on_written)
 
     def read_blocks(self, ranges: Sequence[BlockRange], on_read: Callable[[list[bytes]], None]) -> None:
         """Pass the plaintext of each block to `on_read`. That of a missing or damaged block is empty."""
-        self.run_job(
-            any(blocks.uses_disk for blocks in ranges),
-            lambda disk: [plaintext for blocks in ranges for plaintext in self._read_range(disk, blocks)],
-            on_read,
-        )
+
+        def decrypt_ranges(disk_contents: list[bytes]) -> None:
+            pairs = zip(ranges, disk_contents, strict=True)
+            on_read([plaintext for pair in pairs for plaintext in self._decrypt_range(*pair)])
+
+        if any(blocks.uses_disk for blocks in ranges):
+            self._submit_read(
+                lambda disk: [_read_range(disk, blocks) if blocks.uses_disk else b"" for blocks in ranges],
+                decrypt_ranges,
+            )
+        else:
+            decrypt_ranges([b""] * len(ranges))
 
     def delete_blocks(self, command: DeleteBlocks, emit: Callable[[StoreEvent], None]) -> None:
         def report_deletion(_: None) -> None:
@@ -89,9 +100,8 @@ class BlockStorage:
     def measure_disk(self, tests_write: bool, emit: Callable[[StoreEvent], None]) -> None:
         self.run_job(True, lambda disk: _measure_disk(disk, tests_write), emit)
 
-    def _write_range(self, disk: SparseDisk | None, blocks: BlockRange, plaintext: memoryview) -> WriteResult:
-        file, disk_error = blocks.file, ""
-        data, offset = _encrypt_blocks(blocks, plaintext), blocks.start * file.block_bytes
+    def _write_range(self, disk: SparseDisk | None, blocks: BlockRange, data: bytes) -> WriteResult:
+        file, offset, disk_error = blocks.file, blocks.start * blocks.file.block_bytes, ""
         if disk:
             try:
                 if disk.measure_free_bytes() - len(data) >= self.reserved_disk_bytes:
@@ -106,20 +116,25 @@ class BlockStorage:
             return WriteResult(disk_error, str(error))
         return WriteResult(disk_error)
 
-    def _read_range(self, disk: SparseDisk | None, blocks: BlockRange) -> list[bytes]:
-        address, size, cipher = blocks.file.address, blocks.file.block_bytes, AESGCM(blocks.file.key)
+    def _decrypt_range(self, blocks: BlockRange, disk_content: bytes) -> list[bytes]:
+        size, cipher = blocks.file.block_bytes, AESGCM(blocks.file.key)
         plaintexts = [b""] * (blocks.stop - blocks.start)
         # Memory goes first: a disk that has failed to delete a withdrawn row still holds it.
-        for files in [self._memory] * blocks.uses_memory + ([disk] if disk and blocks.uses_disk else []):
-            with contextlib.suppress(OSError):
-                data = memoryview(files.read_range(address, blocks.start * size, len(plaintexts) * size))
-                for index in range(len(data) // size):
-                    plaintexts[index] = plaintexts[index] or _decrypt_block(
-                        cipher, blocks.start + index, data[index * size : (index + 1) * size]
-                    )
-            if all(plaintexts):
-                break
+        for content in (_read_range(self._memory, blocks) if blocks.uses_memory else b"", disk_content):
+            data = memoryview(content)
+            for index in range(len(data) // size):
+                plaintexts[index] = plaintexts[index] or _decrypt_block(
+                    cipher, blocks.start + index, data[index * size : (index + 1) * size]
+                )
         return plaintexts
+
+
+def _read_range(files: SparseFiles, blocks: BlockRange) -> bytes:
+    size = blocks.file.block_bytes
+    try:
+        return files.read_range(blocks.file.address, blocks.start * size, (blocks.stop - blocks.start) * size)
+    except OSError:
+        return b""
 
 
 def _measure_disk(disk: SparseDisk | None, tests_write: bool) -> DiskMeasured:

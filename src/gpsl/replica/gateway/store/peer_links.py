@@ -46,7 +46,7 @@ class Link:
     def handle_reply(self, reply: CopiedBlocks) -> None:
         if writer := self.writers.pop(reply.transfer_id, None):
             if reply.plaintext:
-                writer.write_blocks(reply.plaintext)
+                writer.write_blocks(reply.plaintext, round_trip_s=reply.round_trip_s)
             if not writer.is_complete:
                 writer.report_failure(wire.RowFailure(reply.transfer_id))
 
@@ -99,7 +99,9 @@ class PeerLinks:
 
             def send_blocks(blocks: list[bytes]) -> None:
                 plaintext = b"".join(blocks if all(blocks) else blocks[: blocks.index(b"")])
-                peer.channel.send(CopiedBlocks(request.transfer_id, memoryview(plaintext)))
+                peer.channel.send(
+                    CopiedBlocks(request.transfer_id, memoryview(plaintext), peer.channel.get_round_trip_s())
+                )
 
             self._storage.read_blocks([request.source], send_blocks)
 

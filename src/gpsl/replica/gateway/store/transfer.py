@@ -31,7 +31,9 @@ class TransferWriter:
     def is_complete(self) -> bool:
         return self.next_block == self._destination.stop
 
-    def write_blocks(self, plaintext: memoryview, unreadable_detail: str = "") -> None:
+    def write_blocks(
+        self, plaintext: memoryview, unreadable_detail: str = "", round_trip_s: float = 0.0
+    ) -> None:
         block_count = len(plaintext) // (self._destination.file.block_bytes - OVERHEAD_BYTES)
         blocks = replace(self._destination, start=self.next_block, stop=self.next_block + block_count)
         assert blocks.stop <= self._destination.stop, "a transfer writes only its own blocks"
@@ -40,7 +42,11 @@ class TransferWriter:
         def report_blocks(result: WriteResult) -> None:
             self._memory_error = self._memory_error or result.memory_error
             if not self._memory_error:
-                self._emit(BlocksStored(self._transfer_id, block_count, result.disk_error, unreadable_detail))
+                self._emit(
+                    BlocksStored(
+                        self._transfer_id, block_count, result.disk_error, unreadable_detail, round_trip_s
+                    )
+                )
             elif blocks.stop == self._destination.stop:
                 self.report_failure()
 
