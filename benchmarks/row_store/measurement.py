@@ -27,7 +27,7 @@ logger = logging.getLogger(__name__)
 STATUS_INTERVAL_S = 1.0
 PROBE_INTERVAL_S = 0.05
 PROBE_TIMEOUT_S = 2.0
-FULL_FRACTION = 0.9
+FULL_FRACTION = 0.8
 """Of the store's peak size. Above it, the trainer or the run's end limits the uploads."""
 
 
@@ -135,6 +135,27 @@ def compute_slope(points):
     return statistics.linear_regression(*zip(*points, strict=True)).slope if len(points) > 2 else None
 
 
+def summarize_filling(samples, peak_bytes, row_bytes, batch_size):
+    """Return the rates from the first upload until the store, and then its copy, is almost at its peak size.
+
+    The copy's size is up to 2 s old, which counts against its rate.
+    """
+    first_index = max(0, next(i for i, sample in enumerate(samples) if sample.prefetch.disk_bytes) - 1)
+    first, result = samples[first_index], {}
+    for name, field in (("stored", "disk_bytes"), ("copied", "copied_bytes")):
+        for sample in samples[first_index + 1 :]:
+            if (byte_count := getattr(sample.prefetch, field)) >= FULL_FRACTION * peak_bytes:
+                row_count = (byte_count - getattr(first.prefetch, field)) / row_bytes
+                row_count += (sample.step_count - first.step_count) * batch_size
+                result[name] = {
+                    "rows_per_second": row_count / (sample.time - first.time),
+                    "seconds": sample.time - first.time,
+                    "cores": count_cores([first.processes, sample.processes]),
+                }
+                break
+    return result
+
+
 def summarize_run(records, commit_times, samples, batch_size, loss):
     layout = next(command.layout for _, command in records if isinstance(command, commands.InitializeRun))
     block_format = get_block_format(layout)
@@ -142,7 +163,6 @@ def summarize_run(records, commit_times, samples, batch_size, loss):
     windows = [(term, c.step_count) for term, c in records if isinstance(c, commands.CommitWindow)]
     commits = [(time, steps) for steps, time in commit_times.items() if not loss or time < loss[1]]
     peak_bytes = max(sample.prefetch.disk_bytes for sample in samples)
-    growth = list(itertools.takewhile(lambda s: s.prefetch.disk_bytes < FULL_FRACTION * peak_bytes, samples))
     result = {
         "row_bytes": row_bytes,
         "window_steps": max(step_count for _, step_count in windows),
@@ -150,24 +170,10 @@ def summarize_run(records, commit_times, samples, batch_size, loss):
         "max_commit_gap_s": max((b[0] - a[0] for a, b in itertools.pairwise(commits)), default=None),
         "terms": len({term for term, _ in records}),
         "peak_store_gb": peak_bytes / 1e9,
+        "leader_peak_mib": max(sample.processes.leader_bytes for sample in samples) >> 20,
     }
-    if len(growth) > 2:  # A row that commits before it is copied counts too, so the backlog is reported.
-        result["while_store_grows"] = {
-            "seconds": growth[-1].time - growth[0].time,
-            "copied_rows_per_second": compute_slope(
-                [(s.time, s.prefetch.copied_bytes / row_bytes + s.step_count * batch_size) for s in growth]
-            ),
-            "steps_per_second": compute_slope([(sample.time, sample.step_count) for sample in growth]),
-            "max_uncopied_gb": max(sample.prefetch.uncopied_bytes for sample in growth) / 1e9,
-            "cores": count_cores([sample.processes for sample in growth]),
-        }
-    memory_by_quarter = {}
-    for sample in samples if peak_bytes else ():
-        quarter = min(3, 4 * sample.prefetch.disk_bytes // peak_bytes)
-        memory_by_quarter[quarter] = max(
-            memory_by_quarter.get(quarter, 0), sample.processes.leader_bytes >> 20
-        )
-    result["leader_peak_mib_by_store_quarter"] = [size for _, size in sorted(memory_by_quarter.items())]
+    if peak_bytes:
+        result |= summarize_filling(samples, peak_bytes, row_bytes, batch_size)
     if loss:  # A window that the lost leader had proposed does not count as the first new commit.
         status, lost_at = loss
         old_step_count = sum(step_count for term, step_count in windows if term <= status.term)

@@ -211,6 +211,7 @@ def _format_prefetch(leader: "LeaderStatus") -> Iterator[str]:
         f"Prefetch: a lead of about {prefetch.lead_steps:,} steps; "
         f"{prefetch.disk_bytes / 1e6:,.1f} MB on disk, {prefetch.memory_bytes / 1e6:,.1f} MB in memory"
     )
+    yield f"Clients that have uploaded this whole epoch: {prefetch.uploaded_client_count:,}"
     if prefetch.backup_id is not None:
         yield f"The copy on replica {prefetch.backup_id} lacks {prefetch.uncopied_bytes / 1e6:,.1f} MB"
     elif prefetch.uncopied_bytes:

@@ -130,6 +130,8 @@ class PrefetchStatus(msgspec.Struct):
     copied_bytes: int = 0
     uncopied_bytes: int = 0
     """Of the stored rows that the backup lacks. Both sizes are up to 2 s old."""
+    uploaded_client_count: int = 0
+    """The clients that owe no row of the current epoch or, before it opens, of the first one."""
 
 
 class LeaderStatus(msgspec.Struct):

@@ -81,17 +81,23 @@ def assert_complete_run(simulation):
     assert (run.reference.step_count, run.ever_departed_clients) == (STEP_COUNT, set())
 
 
-def test_lost_leader_needs_no_client_whichever_follower_takes_over():
+@pytest.mark.parametrize("seed", range(4))
+def test_lost_leader_needs_no_client_whichever_follower_takes_over(seed):
+    """The backup takes over in the even seeds, and another follower in the odd ones."""
+
     def destroy_leader(simulation):
         stop_all_clients(simulation)
-        leader = simulation.cluster.get_leader()
+        leader, scheduler = simulation.cluster.get_leader(), simulation.cluster.scheduler
+        for replica in list_replicas(simulation):
+            if has_all_rows(replica) == bool(seed % 2):
+                replica.coordinator.health.storage_problem = "it may not lead"
+                scheduler.schedule(5.0, setattr, replica.coordinator.health, "storage_problem", "")
         leader.replace_disk()
-        simulation.cluster.scheduler.schedule(10.0, leader.start)
+        scheduler.schedule(10.0, leader.start)
 
-    simulations = [run_with_action(seed, destroy_leader) for seed in range(4)]
-    for simulation in simulations:
-        assert_complete_run(simulation)
-    assert any(simulation.coverage["store: copies to a leader"] for simulation in simulations)
+    simulation = run_with_action(seed, destroy_leader)
+    assert_complete_run(simulation)
+    assert bool(simulation.coverage["store: copies to a leader"]) == bool(seed % 2)
 
 
 def test_deleted_files_of_the_leader_need_no_client():
@@ -102,6 +108,20 @@ def test_deleted_files_of_the_leader_need_no_client():
     simulation = run_with_action(0, delete_files)
     assert_complete_run(simulation)
     assert simulation.coverage["store: damaged fills"] and simulation.coverage["store: copies to a leader"]
+
+
+def test_status_shows_that_the_clients_may_switch_off():
+    statuses = []
+
+    def read_status(simulation):
+        leader = simulation.cluster.get_leader().process.application
+        leader.trainer_requests.hold_for(4.0)
+        simulation.cluster.scheduler.schedule(3.0, lambda: statuses.append(leader.coordinator.get_status()))
+
+    run_with_action(0, read_status)
+    prefetch = statuses[0].leader.prefetch
+    assert (prefetch.uploaded_client_count, prefetch.uncopied_bytes) == (len(SAMPLE_COUNTS), 0)
+    assert prefetch.backup_id not in (None, statuses[0].replica_id) and prefetch.copied_bytes
 
 
 @pytest.mark.parametrize("request_", [api.DropClients(["1"]), api.RevokeClient("1")])

@@ -131,6 +131,7 @@ def _build_prefetch_status(leader: RunLeader, names: list[str]) -> api.PrefetchS
         copier.backup_id,
         copier.copied_bytes,
         copier.uncopied_bytes,
+        meter.uploaded_client_count,
     )
 
 
@@ -149,6 +150,8 @@ def list_clients(
             row.sample_count, row.used_samples, row.dropped_samples = (
                 int(column[client]) for column in (counts.total, counts.used, counts.dropped)
             )
+        elif state.run and (inventory := state.run.get_inventory(client, state.run.next_epoch_index)):
+            row.sample_count = inventory.allocation.sample_count
         if epoch and epoch.get_allocation(client):
             row.state = "member"
         row.certificate_expires_at = entry.get_expiry()

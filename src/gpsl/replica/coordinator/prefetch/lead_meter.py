@@ -20,6 +20,8 @@ class LeadMeter:
         """The steps that need no further upload. None unless clients upload ahead."""
         self.limiting_clients: list[tuple[int, int]] = []
         """The lead steps and the index of the clients with the least lead, among those that owe rows."""
+        self.uploaded_client_count = 0
+        """The clients that owe no row of the current epoch or, before it opens, of the first one."""
         self._run, self._prefetcher = run, prefetcher
         self._measured_at = -math.inf
         self._unrecorded_leads: list[int] = []
@@ -27,11 +29,15 @@ class LeadMeter:
 
     def handle_tick(self, now: float) -> None:
         run = self._run
-        if run.is_finished or not (run.epoch and self._prefetcher.is_active):
+        if run.is_finished or not self._prefetcher.is_active:
             self.lead_steps, self.limiting_clients = None, []
         elif now >= self._measured_at + MEASUREMENT_INTERVAL_S:
             self._measured_at = now
-            self._measure_lead()
+            self._count_uploaded_clients()
+            if run.epoch:
+                self._measure_lead()
+            else:
+                self.lead_steps = 0
 
     def take_summary(self) -> LeadSummary | None:
         """Summarize the measurements during training since the previous call, if there are any."""
@@ -43,6 +49,14 @@ class LeadMeter:
             if leads
             else None
         )
+
+    def _count_uploaded_clients(self) -> None:
+        run = self._run
+        if run.epoch:
+            index, clients = run.epoch.index, run.epoch.sampler.is_active.nonzero()[0].tolist()
+        else:
+            index, clients = 0, list(filter(run.list_future_allocations, run.inventories))
+        self.uploaded_client_count = sum(self._prefetcher.has_uploaded_epoch(c, index) for c in clients)
 
     def _measure_lead(self) -> None:
         run = self._run
