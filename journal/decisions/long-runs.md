@@ -49,8 +49,22 @@ computed 81 GB, or 18.7% of 434. Dropping the repeated digest of the sample list
 ## Elections and restarts
 
 A replica with more than 4,096 unapplied entries is not ready, and so campaigns one election timeout later. That alone is not enough: it may
-have the only complete log. Forbidding its campaign would then block the cluster, so it wins and hands over. A wiped replica that is still
-fetching the log cannot vote, so with three replicas a failover waits for that transfer.
+have the only complete log. Forbidding its campaign would then block the cluster, so it wins and hands over.
+
+Until it has recovered and is within 4,096 entries of the commit index, a replica neither admits nor refuses an unknown certificate. It used to
+tell a client that had registered later that it was "revoked or not registered". A connection that it has admitted still ends at its revocation.
+
+**A miss that safety requires.** With three replicas, a failover waits while a wiped one is still fetching the log. That is two faults at once:
+the leader is dead, and a second disk is empty. Only one copy of the history is left, and it may lack entries that the other two had committed.
+
+| Option | Verdict |
+| --- | --- |
+| The wiped replica votes at once | Unsafe. It may have acknowledged an entry that the survivor lacks, or voted in this term. |
+| It votes after its poll, by the polled log position, and fetches later | The election is then safe, but a commit needs two durable copies. So it gains nothing without the next option. |
+| It takes the leader's snapshot and the log's tail, acknowledges new entries, and fetches the old ones in the background | Not built. Steps would commit while the ledger, which is the audit's evidence and is never compacted, has one live copy. The log, its repair and the content check would all need gaps. A leader that died before the poll would still block it. |
+| A faster transfer | Cannot reach 2 s: the log of 3.5 million steps has 4 GB, or 33 s at 1 Gbit/s. A larger batch would also block the coordinator's event loop for longer. |
+
+Five replicas avoid the wait: the other three are a majority.
 
 A blob of 1 MiB or more gets its name only when it is verified and durable. The start reads the newest two, and the others follow, one in
 10 election timeouts. The restart above then read 407 MB. Smaller blobs can be torn, so the start still reads all of them.
