@@ -59,11 +59,3 @@ def test_limit_applies_to_every_pass_without_a_measured_layout():
             engine.run_forward(engine._initial_weights, INPUTS, (0, 0, 0))
         with pytest.raises(PolicyError):
             engine.run_validation(engine._initial_weights, INPUTS)
-
-
-def test_run_that_stores_rows_is_refused_only_if_the_policy_forbids_that():
-    storing_run = RunSettings(TrainingSettings(task=TASK_NAME, max_prefetch_bytes=2**20))
-    ClientPolicy().check_settings(storing_run)
-    ClientPolicy(allows_row_storage=False).check_settings(RunSettings())
-    with pytest.raises(PolicyError, match="allows_row_storage = false"):
-        ClientEngine(storing_run, torch.device("cpu"), policy=ClientPolicy(allows_row_storage=False))

@@ -1,4 +1,4 @@
-"""A clinic's own rules, from `gpsl client --policy FILE`. The client enforces them, whatever it is sent."""
+"""A clinic's own rules, from `gpsl client --policy FILE`. No run can override them."""
 
 from pathlib import Path
 from typing import Annotated, Literal
@@ -26,18 +26,13 @@ class ClientPolicy(Table, frozen=True):
     training_hours: Annotated[str, Meta(max_length=1000)] = ""
     time_zone: Annotated[str, Meta(max_length=100)] = ""
     allows_row_storage: bool = True
-    """Whether the client serves a run whose replicas store activations and labels on disk, and lets them
-    store the outputs and labels of its validation samples."""
+    """Whether replicas may write its samples' activations, outputs and labels to a disk."""
 
     def parse_hours(self) -> TrainingHours:
         return TrainingHours(self.training_hours, self.time_zone, table="")
 
     def check_settings(self, settings: RunSettings) -> None:
         """Refuse a run by its settings alone, before any download or load."""
-        if settings.training.max_prefetch_bytes and not self.allows_row_storage:
-            raise PolicyError(
-                "its policy has allows_row_storage = false, but the run sets max_prefetch_bytes"
-            )
         if row := settings.package and settings.package.row:
             self._check_value_count(row.value_count, row.description)
 

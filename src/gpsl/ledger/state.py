@@ -29,6 +29,7 @@ class ClientEntry(msgspec.Struct):
     """By serial number."""
     last_serial: int = 0
     """That of the latest registration, even if it is revoked."""
+    policy: commands.DeclaredPolicy = commands.DeclaredPolicy()
 
     def get_expiry(self) -> datetime | None:
         """Return the expiry of the oldest valid certificate, which the use of a later one would revoke."""
@@ -78,6 +79,8 @@ class ClusterState(msgspec.Struct):
             case commands.RecordExpiry():
                 for client, serial in command.certificates:
                     self.clients[client].expiries[serial] = command.expires_at
+            case commands.RecordPolicy():
+                self.clients[command.client].policy = command.policy
             case commands.RestoreRevocations():
                 self._restore_revocations(command.revocations)
             case commands.RevokeCertificates():
@@ -94,6 +97,9 @@ class ClusterState(msgspec.Struct):
                 assert self.run
                 return apply_run_command(self.run, command, payload)
         return Effects()
+
+    def allows_row_storage(self, client: int) -> bool:
+        return self.clients[client].policy.allows_row_storage
 
     def get_client_indices(self) -> dict[str, int]:
         return {client.name: index for index, client in enumerate(self.clients)}

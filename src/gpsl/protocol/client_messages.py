@@ -114,6 +114,8 @@ class Hello(Message, tag="Hello"):
     training_hours: Annotated[str, Meta(max_length=1000)] = ""
     """The hours of the client's policy. Outside them it opens no session."""
     time_zone: Annotated[str, Meta(max_length=100)] = ""
+    allows_row_storage: bool = True
+    """That of the client's policy."""
 
     def supports_version(self, version: int) -> bool:
         return (self.min_protocol_version or self.protocol_version) <= version <= self.protocol_version

@@ -11,7 +11,7 @@ import msgspec
 
 from gpsl.consensus.interface import Entry
 from gpsl.consensus.replica_set import ReplicaAddress, ReplicaSet
-from gpsl.ledger.commands import AbandonedRun, Build, DepartureReason, RecordEvaluation
+from gpsl.ledger.commands import AbandonedRun, Build, DeclaredPolicy, DepartureReason, RecordEvaluation
 from gpsl.ledger.early_stopping import EarlyStopping
 from gpsl.ledger.epoch_loss import EpochLoss
 from gpsl.ledger.run_state import Checkpoint
@@ -205,6 +205,7 @@ class ClientStatus(msgspec.Struct):
     """The highest version that this release speaks."""
     task_digest: str = ""
     """That of the Task code which the client has imported."""
+    policy: DeclaredPolicy = DeclaredPolicy()
 
 
 # Requests that every replica answers.

@@ -241,6 +241,14 @@ def test_activation_file_is_unnamed_encrypted_and_released(list_open_files, tmp_
     assert not list_open_files()
 
 
+def test_activations_of_a_client_that_forbids_storage_stay_in_memory(list_open_files):
+    driver, replies = EvaluationDriver("packed"), build_large_replies()[:2]
+    for client, *tensors in replies:
+        driver.send_request(messages.EvaluateRows(1, client, *map(encode_tensor, tensors), allows_disk=False))
+    assert not list_open_files()
+    assert driver.evaluate_replies([]).metrics["loss"] == pytest.approx(driver.compute_expected_loss(replies))
+
+
 def test_selection_stores_no_activations(list_open_files):
     (driver := EvaluationDriver("batch-major mask", SelectingTask)).send_rows(build_large_replies()[:2])
     assert not list_open_files() and driver.evaluate_replies([]).sample_count == 32

@@ -34,6 +34,8 @@ class Client:
         self.certificate = self.newest_certificate = (self.name, 1)
         self.sample_count = simulation.scenario.sample_counts[index]
         self.training_hours = dict(enumerate(simulation.scenario.client_hours)).get(index, "")
+        self.allows_row_storage = True
+        """Each process reads it when it starts."""
         self.unreadable_indices = set()
         self.saved_sample_counts = set()
         self.chains = defaultdict(lambda: MemorySegments(self.check_writable))
@@ -103,6 +105,7 @@ class ClientProcess:
         masker = GradientMasker(HashKeyAgreement(client, process_id := next(client.process_ids)))
         self._packages = client.simulation.scenario.open_package_store(client)
         self.protocol = ClientProtocol(client.name, self, masker, process_id, packages=self._packages)
+        self._allows_row_storage = client.allows_row_storage
         self.endpoints = {}
         self.paused_until = self.stalled_until = 0.0
         self.on_left = None
@@ -226,12 +229,10 @@ class ClientProcess:
         self._simulation.history.observe_connection(self._client.index, endpoint)
         endpoint.on_message = partial(self._handle_message, replica)
         endpoint.on_close = partial(self._handle_close, replica)
-        self.protocol.handle_connected(
-            replica,
-            replace(wire.HELLO, task_digest="", training_hours=hours, time_zone="UTC")
-            if (hours := self._client.training_hours)
-            else wire.HELLO,
-        )
+        hello = replace(wire.HELLO, allows_row_storage=self._allows_row_storage)
+        if (hours := self._client.training_hours) or not self._allows_row_storage:
+            hello = replace(hello, task_digest="", training_hours=hours, time_zone="UTC" if hours else "")
+        self.protocol.handle_connected(replica, hello)
 
     def _handle_message(self, replica, message):
         self._receive_times[replica] = self._scheduler.now

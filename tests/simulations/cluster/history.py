@@ -207,7 +207,7 @@ class History:
             self._cluster.write_trace(f"entry {entry.index}, term {entry.term}:", _describe_command(command))
         self.queue.check_entry(command, entry)
         match command:
-            case commands.RecordRequest() | commands.RecordExpiry():
+            case commands.RecordRequest() | commands.RecordExpiry() | commands.RecordPolicy():
                 pass
             case commands.RegisterClients():
                 for name, _ in command.certificates:

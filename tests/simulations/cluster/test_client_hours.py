@@ -63,16 +63,48 @@ def test_timeout_accumulates_over_periods_that_are_shorter_than_it(tmp_path):
     assert get_first_commit_time(records) > 40
 
 
-def test_hours_that_never_overlap_pause_the_run(tmp_path, monkeypatch):
-    require = run_checker.require
+def test_hours_count_after_all_replicas_restart_while_the_host_is_off(tmp_path):
+    def restart_replicas(simulation):
+        simulation.clients[0].kill(resets_connections=True)
+        for node in simulation.cluster.nodes:
+            node.crash_and_restart()
+
+    def expect_no_timeout(simulation):
+        assert simulation._status.leader.timed_out_clients == []
+        assert "outside its policy's training_hours" in simulation._status.leader.client_problems["0"]
+        simulation.clients[0].start()
+
+    records = run_with_hours(
+        tmp_path, ("00:00:40-24:00",), (6.0, restart_replicas), (35.0, expect_no_timeout)
+    )
+    assert get_first_commit_time(records) > 40 and not list_departures(records)
+
+
+def test_hours_that_never_overlap_pause_the_run_and_are_then_refused(tmp_path, monkeypatch):
+    """This run starts before the leader knows the hours."""
+    require, replies = run_checker.require, []
     monkeypatch.setattr(
         run_checker, "require", lambda value, text: require(value or "never overlap" in text, text)
     )
 
     def drop_client(simulation):
-        simulation.operator.submit_request(api.DropClients(["1"]))
+        other_hours = {"training_hours": "12:00-13:00", "time_zone": "UTC"}
+        for request in (
+            api.StartRun(b"next run", SETTINGS, is_queued=True),
+            api.ResumeRun(),
+            api.PauseRun(5),
+            api.DropClients(["1"]),
+            api.ResumeRun(),
+            api.ChangeSettings(other_hours),
+        ):
+            simulation.operator.submit_request(request, replies.append)
         simulation.clients[1].has_failed_permanently = True  # It never receives the chain.
 
     records = run_with_hours(tmp_path, ("00:00-06:00", "06:00-24:00"), (10.0, drop_client))
-    errors = {record.command.error for record in records if isinstance(record.command, commands.PauseRun)}
-    assert "never overlap: '0' has 00:00-06:00 in UTC; '1' has 06:00-24:00 in UTC" in max(errors)
+    message = "never overlap: '0' has 00:00-06:00 in UTC; '1' has 06:00-24:00 in UTC"
+    (error,) = (
+        r.command.error for r in records if isinstance(r.command, commands.PauseRun) and r.command.error
+    )
+    assert message in error and all(message in reply.detail for reply in replies[:3])
+    assert replies[3:5] == [api.Done()] * 2
+    assert "'0' has 00:00-06:00 in UTC; the run has 12:00-13:00 in UTC" in replies[5].detail

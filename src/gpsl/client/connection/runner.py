@@ -409,6 +409,7 @@ class ClientRunner:
             task_digest=self._task_digest,
             training_hours=self._config.policy.training_hours,
             time_zone=self._config.policy.time_zone,
+            allows_row_storage=self._config.policy.allows_row_storage,
         )
         self.protocol.handle_connected(replica, hello)
         if self._config.max_mbit_per_s is None:

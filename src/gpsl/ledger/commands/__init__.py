@@ -72,7 +72,9 @@ from gpsl.ledger.commands.membership import (
     RecordTimers,
 )
 from gpsl.ledger.commands.roster import (
+    DeclaredPolicy,
     RecordExpiry,
+    RecordPolicy,
     RegisterClients,
     RestoreRevocations,
     Revocation,
@@ -106,6 +108,7 @@ __all__ = [
     "Command",
     "CommitWindow",
     "ContinueRun",
+    "DeclaredPolicy",
     "DeferClients",
     "DeleteRun",
     "DepartClients",
@@ -135,6 +138,7 @@ __all__ = [
     "RecordHoldings",
     "RecordInventory",
     "RecordLeave",
+    "RecordPolicy",
     "RecordPresence",
     "RecordRequest",
     "RecordTimers",

@@ -43,6 +43,7 @@ from gpsl.ledger.commands.membership import (
 )
 from gpsl.ledger.commands.roster import (
     RecordExpiry,
+    RecordPolicy,
     RegisterClients,
     RestoreRevocations,
     RevokeCertificates,
@@ -63,6 +64,7 @@ Command = (
     RecordRequest
     | RegisterClients
     | RecordExpiry
+    | RecordPolicy
     | RestoreRevocations
     | RevokeCertificates
     | RevokeClient

@@ -27,6 +27,21 @@ class RecordExpiry(BaseCommand, frozen=True, tag="RecordExpiry"):
     expires_at: datetime
 
 
+class DeclaredPolicy(msgspec.Struct, frozen=True):
+    """The parts of a `ClientPolicy` that the replicas must respect."""
+
+    training_hours: str = ""
+    time_zone: str = ""
+    allows_row_storage: bool = True
+
+
+class RecordPolicy(BaseCommand, frozen=True, tag="RecordPolicy"):
+    """It holds for later runs too. If it forbids storage, every replica deletes the client's stored rows."""
+
+    client: int
+    policy: DeclaredPolicy
+
+
 class Revocation(msgspec.Struct, frozen=True, array_like=True):
     """The effect of a ledger entry that has revoked certificates of one client.
 

@@ -22,6 +22,7 @@ from gpsl.replica.coordinator.health.reachability import ReachabilityMonitor
 from gpsl.replica.coordinator.leadership import Leadership
 from gpsl.replica.coordinator.membership.certificates import CertificateTracker
 from gpsl.replica.coordinator.membership.client_hours import ClientHours
+from gpsl.replica.coordinator.membership.client_policies import PolicyRecorder
 from gpsl.replica.coordinator.operator import status
 from gpsl.replica.coordinator.operator.operations import (
     depart_leaving_clients,
@@ -88,6 +89,7 @@ class Coordinator:
         self._is_roster_stale = True
         self._was_evaluating = False
         self._client_hours = ClientHours()
+        self._policies = PolicyRecorder(state)
         self._run_queue = RunQueue(self.leadership, self.task, environment.get_time)
         self._last_device_error: tuple[bytes, int] | None = None
         """The run id and the committed step count at the trainer's last device error."""
@@ -152,7 +154,8 @@ class Coordinator:
                 self.certificates.handle_certificate_use(event, self.leadership.proposer)
             elif isinstance(event, local.ClientProfile):
                 self.leadership.client_profiles[event.client] = event
-                self._client_hours.add_profile(event)
+                if event.policy:
+                    self._policies.add_policy(event.client, event.policy)
             elif isinstance(event, local.RevocationsReported):
                 self._handle_reported_revocations(event.revocations)
             else:
@@ -170,6 +173,7 @@ class Coordinator:
         if self.health.is_consensus_suspected:
             self.operator_requests.reads.release_reads()
         leader = self.leadership.run_leader
+        self._policies.handle_tick(self.leadership.proposer, leader.sessions if leader else None)
         if self._reachability.is_round_due():
             if proposer := self.leadership.proposer:
                 awaited = leader.find_awaited_clients() if leader else (set(), 0.0)
@@ -183,7 +187,10 @@ class Coordinator:
                 return  # No client times out for a gateway.
             if self.health.storage_problem:
                 return  # Nor while its requests wait for the chain file.
-            self.leadership.call_run_leader(self._client_hours.apply_hours)
+            is_trainable = bool(self.task.prepared and self.task.prepared.gradient_sizes)
+            self.leadership.call_run_leader(
+                lambda leader: self._client_hours.apply_hours(leader, is_trainable)
+            )
             self.leadership.call_run_leader(RunLeader.handle_tick)
             if (
                 run.is_finished

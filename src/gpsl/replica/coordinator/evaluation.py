@@ -21,7 +21,7 @@ can be pooled, so once all clients have replied, those that deviate from the sel
 
 import hashlib
 from collections import Counter
-from collections.abc import Iterator, Set
+from collections.abc import Callable, Iterator, Set
 
 import msgspec
 
@@ -60,6 +60,7 @@ class Evaluation:
         environment: Environment,
         sessions: Sessions,
         reader: ValidationReader | None = None,
+        allows_disk: Callable[[int], bool] = lambda client: True,
     ) -> None:
         """`run` is the proposed state, which the caller keeps up to date."""
         assert run.initialization and run.epoch
@@ -95,7 +96,7 @@ class Evaluation:
         self._weights_version = checkpoint.weights_version
         self._is_finishing = False
         self._requests = ValidationRequests(run, self._layout, len(members), sessions)
-        self._reader = reader
+        self._reader, self._allows_disk = reader, allows_disk
         self._weights_digest = b""
         self._stored_uploads: dict[int, ValidationUpload] = {}
         """By client, the upload from which its replies are read."""
@@ -190,7 +191,13 @@ class Evaluation:
             self._discarded_clients.discard(client)
             self._environment.send_to_trainer(
                 trainer.EvaluateRows(
-                    self.evaluation_id, client, *rows, layout.label, is_first, reply.sample_keys
+                    self.evaluation_id,
+                    client,
+                    *rows,
+                    layout.label,
+                    is_first,
+                    reply.sample_keys,
+                    self._allows_disk(client),
                 )
             )
         else:

@@ -105,7 +105,8 @@ class RunLeader:
         )
         self._deferrals = Deferrals(run, self.changes, self.sessions, self.arbiter)
         self.reports = SampleReports(run, self.membership, self.changes, self.arbiter)
-        self.prefetcher = Prefetcher(self, store, copier, prepared.sizes.client_weight_bytes)
+        weight_bytes = prepared.unaveraged_weight_bytes or prepared.sizes.client_weight_bytes
+        self.prefetcher = Prefetcher(self, store, copier, weight_bytes)
         self.rechecks = Rechecks(self, proposer, self.changes, self.prefetcher, environment.get_time())
         self.lead_meter = LeadMeter(self.committed_run, self.prefetcher)
         self.activity = ActivityRecorder(proposer, environment, self.lead_meter.take_summary)
@@ -369,5 +370,11 @@ class RunLeader:
             interval_count = max(1, len(run.max_sample_counts) / CLIENTS_PER_EVALUATION_INTERVAL)
             self._next_evaluation_at = now + interval_count * MIN_EVALUATION_INTERVAL_S
             self.evaluation = Evaluation(
-                next(self._ids), run, checkpoint, self.environment, self.sessions, self._validation_reader
+                next(self._ids),
+                run,
+                checkpoint,
+                self.environment,
+                self.sessions,
+                self._validation_reader,
+                self.proposer.proposed.allows_row_storage,
             )

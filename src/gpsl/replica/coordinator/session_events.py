@@ -3,6 +3,7 @@
 from gpsl.protocol import client_messages as wire
 from gpsl.protocol import error_codes
 from gpsl.protocol.stored_rows import RowsChanged
+from gpsl.replica.coordinator.membership.client_policies import record_policy
 from gpsl.replica.coordinator.run_leader import RunLeader
 from gpsl.replica.coordinator.step.window import Window
 from gpsl.replica.coordinator.step.window_state import (
@@ -70,6 +71,7 @@ def _open_session(leader: RunLeader, gateway: int, event: local.SessionOpened) -
     is_new_process = leader.arbiter.is_new_process(client, event.process_id)
     if not leader.arbiter.admit_session(client, gateway, event.process_id, event.refusal_age_s):
         return
+    record_policy(leader.proposer, client, event.policy)
     if leader.membership.problems.get(client, "").startswith(CODE_MISMATCH):
         del leader.membership.problems[client]
     has_new_key = leader.sessions.record_masking_key(client, event.masking_key)

@@ -15,6 +15,7 @@ from typing import get_args
 import msgspec
 
 from gpsl.ledger.chain import ChainStore
+from gpsl.ledger.commands import DeclaredPolicy
 from gpsl.protocol import client_messages as wire
 from gpsl.protocol import error_codes, operator_messages
 from gpsl.protocol.chain_messages import HistoryRequest
@@ -298,9 +299,10 @@ class Gateway:
         """`task_digest` replaces that of the client's `Hello`, which may precede the import of the Task."""
         if (hello := peer.hello) and hello.task_digest is not None and peer.client is not None:
             digest = task_digest or hello.task_digest
-            hours = hello.training_hours, hello.time_zone
             self._emit(
-                local.ClientProfile(peer.client, hello.release, hello.protocol_version, digest, *hours)
+                local.ClientProfile(
+                    peer.client, hello.release, hello.protocol_version, digest, _get_policy(hello)
+                )
             )
 
     def _handle_chain_damage(self, detail: str) -> None:
@@ -453,7 +455,11 @@ class Gateway:
             peer.channel.send(*self._chain.take_updates(peer))
             if join.has_worker:  # The leader's digest may end with a description of its processor.
                 self._report_profile(peer, leadership.task_digest.partition(" ")[0])
-            self._emit(local.SessionOpened(client, masking_key, join.process_id, join.refusal_age_s))
+            self._emit(
+                local.SessionOpened(
+                    client, masking_key, join.process_id, join.refusal_age_s, _get_policy(peer.hello)
+                )
+            )
 
     def _find_responsive_session(self, client: int) -> Peer | None:
         """Abort a silent session. The coordinator repeats its requests in the next one."""
@@ -491,3 +497,8 @@ class Gateway:
     def _abort_peer(self, peer: Peer) -> None:
         peer.channel.abort()
         self.remove_peer(peer)
+
+
+def _get_policy(hello: wire.Hello | None) -> DeclaredPolicy:
+    assert hello
+    return DeclaredPolicy(hello.training_hours, hello.time_zone, hello.allows_row_storage)

@@ -5,7 +5,7 @@ from datetime import datetime
 import msgspec
 
 from gpsl.consensus.replica_set import ReplicaSet
-from gpsl.ledger.commands import Allocation, ClientActivity, Revocation
+from gpsl.ledger.commands import Allocation, ClientActivity, DeclaredPolicy, Revocation
 from gpsl.ledger.state import ClientEntry
 from gpsl.protocol import client_messages as wire
 from gpsl.protocol.fixed_point import GradientFormat
@@ -163,6 +163,7 @@ class SessionOpened(Message):
     masking_key: MaskingKey
     process_id: int = 0
     refusal_age_s: float | None = None
+    policy: DeclaredPolicy = DeclaredPolicy()
 
 
 class SessionRefused(Message):
@@ -252,14 +253,14 @@ class CertificateInUse(Message):
 
 
 class ClientProfile(Message):
-    """A client's release, Task code and hours, from its `Hello` or its session."""
+    """A client's release, Task code and policy, from its `Hello` or its session."""
 
     client: int
     release: str
     protocol_version: int
     task_digest: str
-    training_hours: str = ""
-    time_zone: str = ""
+    policy: DeclaredPolicy | None = None
+    """None if the client's protocol version is not supported."""
 
 
 class RevocationsReported(Message):

@@ -114,6 +114,8 @@ class EvaluateRows(Message):
     is_first: bool = False
     """Whether the rows replace the client's earlier ones."""
     sample_keys: bytes = b""
+    allows_disk: bool = True
+    """The client's `allows_row_storage`."""
 
 
 class FinishEvaluation(Message):
@@ -150,6 +152,8 @@ class Prepared(Message):
     """The digest of each of those files, by its relative name."""
     former_task_digest: str = ""
     """See `Build`."""
+    unaveraged_weight_bytes: int | None = None
+    """The size of the leading part of the client-side weights, which determines a row. None means all."""
 
     def get_tensor_sizes(self, layout: Layout) -> TensorSizes:
         return msgspec.structs.replace(

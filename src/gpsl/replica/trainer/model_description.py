@@ -47,6 +47,7 @@ def describe_model(model: SplitModel, run_id: bytes = b"") -> Prepared:
         compute_fingerprint(training.task, model.client.model),
         sizes,
         gradient_sizes=tuple(filter(None, map(torch.numel, model.client.parameters))),
+        unaveraged_weight_bytes=len(model.weights_codec.encode_weights()),
         has_validation=has_validation(model.task),
         definition_digest=compute_definition_digest(model.task, model.client.model),
         task_digest=describe_task_code(training, model.device),

@@ -1,18 +1,22 @@
-"""The weekly hours that clients declare in their `Hello`.
+"""The weekly hours that clients have declared in the ledger.
 
 Rules:
 - A client's timers are suspended outside its hours.
-- A run whose steps need the clients at the same time pauses if their hours and its own never overlap.
+- A run that needs its clients at the same time cannot start or resume if their hours and its own never
+  overlap. It pauses if that becomes known only later.
 """
 
 import functools
 import logging
 from datetime import datetime
 
-from gpsl.errors import ConfigurationError
+from gpsl.errors import ConfigurationError, GpslError
+from gpsl.ledger.commands import ChangeSettings
 from gpsl.ledger.run_state import RunState
+from gpsl.ledger.state import ClusterState
+from gpsl.protocol import operator_messages as api
 from gpsl.replica.coordinator.run_leader import RunLeader
-from gpsl.replica.messages.gateway_messages import ClientProfile
+from gpsl.settings import ClusterSettings, check_cluster_changes
 from gpsl.training_hours import TrainingHours, have_overlap
 
 logger = logging.getLogger(__name__)
@@ -25,20 +29,9 @@ _HoursKey = tuple[str, str]
 
 class ClientHours:
     def __init__(self) -> None:
-        self._keys: dict[int, _HoursKey] = {}
         self._next_starts: dict[int, datetime] = {}
         """For each client that is outside its hours."""
         self._updated_second: int | None = None
-        self._overlapping_keys: set[_HoursKey] = set()
-
-    def add_profile(self, profile: ClientProfile) -> None:
-        key = profile.training_hours, profile.time_zone
-        self._keys.pop(profile.client, None)
-        try:
-            if profile.training_hours and _parse_hours(key):
-                self._keys[profile.client] = key
-        except ConfigurationError as error:
-            logger.warning("the hours of client %d are ignored: %s", profile.client, error)
 
     def describe_absences(self) -> dict[int, str]:
         return {
@@ -46,44 +39,99 @@ class ClientHours:
             for client, start in self._next_starts.items()
         }
 
-    def apply_hours(self, leader: RunLeader) -> None:
+    def apply_hours(self, leader: RunLeader, has_trainable_client_layers: bool) -> None:
         """Call it before each tick of `leader`."""
         if (now := int(leader.environment.get_wall_time())) != self._updated_second:
-            starts = {key: _parse_hours(key).find_next_start(now) for key in set(self._keys.values())}
-            self._next_starts = {
-                client: start for client, key in self._keys.items() if (start := starts[key])
-            }
+            state, run = leader.proposer.proposed, leader.run
+            keys = _get_client_keys(state)
+            starts = {key: _parse_hours(key).find_next_start(now) for key in set(keys.values())}
+            self._next_starts = {client: start for client, key in keys.items() if (start := starts[key])}
             self._updated_second = now
-            if self._keys and _needs_clients_together(leader.run):
-                self._check_overlap(leader, now)
+            if (
+                not (run.is_paused or run.is_finished)
+                and _needs_clients_together(run, has_trainable_client_layers)
+                and (problem := _describe_disjoint_hours(state, run, run.settings.cluster, now))
+            ):
+                leader.fail_run(f"{problem}. Change the hours, or drop clients")
         leader.membership.timers.suspended_clients = self._next_starts.keys()
 
-    def _check_overlap(self, leader: RunLeader, now: float) -> None:
-        run, roster = leader.run, leader.proposer.proposed.clients
-        names = {
-            key: roster[client].name
-            for client, key in sorted(self._keys.items())
-            if roster[client].serials and run.is_present(client)
-        }
-        keys = {*names, (run.settings.cluster.training_hours, run.settings.cluster.time_zone)}
-        if keys <= self._overlapping_keys or have_overlap(list(map(_parse_hours, keys)), now):
-            self._overlapping_keys = keys
+
+def check_requested_hours(request: api.ChangeRequest, state: ClusterState, now: float) -> None:
+    """Raise `GpslError` if `request` would let a run train that the hours give no time for a step."""
+    run = state.run if state.run and not state.run.is_finished else None
+    remedy = "drop clients"
+    if isinstance(request, api.StartRun):
+        if request.pause_step == 0 or request.settings.is_evaluation:
             return
-        examples = [f"{name!r} has {text} in {zone}" for (text, zone), name in names.items()]
-        leader.fail_run(
-            "each step needs its clients at the same time, but their training_hours and the run's never "
-            f"overlap: {'; '.join(examples[:MAX_NAMED_CLIENTS])}. Change the hours, or drop clients"
+        if request.settings.training.max_prefetch_bytes:
+            return  # Only the leader's Task shows whether the client layers are frozen.
+        run, cluster = None, request.settings.cluster
+        remedy = "start the run with --pause-at 0 and drop clients"
+    elif run is None or not _needs_clients_together(run, False):
+        return
+    elif isinstance(request, api.ChangeSettings) and not run.is_paused:
+        change = ChangeSettings(check_cluster_changes({"cluster": request.values}))
+        cluster = change.update_settings(run.settings).cluster
+    elif isinstance(request, api.ResumeRun) or (
+        isinstance(request, api.PauseRun) and (request.step or 0) > run.step_count
+    ):
+        cluster = run.settings.cluster
+    else:
+        return
+    TrainingHours(cluster.training_hours, cluster.time_zone)
+    if problem := _describe_disjoint_hours(state, run, cluster, now):
+        raise GpslError(
+            f"{problem}. Change the hours, {remedy}, or use frozen client layers with "
+            "training.max_prefetch_bytes"
         )
 
 
-def _needs_clients_together(run: RunState) -> bool:
+def _needs_clients_together(run: RunState, has_trainable_client_layers: bool) -> bool:
     """Rows can be uploaded ahead only for windows without a backward phase."""
-    is_prefetched = run.settings.training.max_prefetch_bytes and not (
-        run.schedule and run.schedule.trains_client
+    trains_client = run.schedule.trains_client if run.schedule else has_trainable_client_layers
+    is_prefetched = run.settings.training.max_prefetch_bytes and not trains_client
+    return not (is_prefetched or run.settings.is_evaluation)
+
+
+def _describe_disjoint_hours(
+    state: ClusterState, run: RunState | None, cluster: ClusterSettings, now: float
+) -> str:
+    """Return "" if the hours of `cluster` overlap with those of all clients that `run` counts on."""
+    names = {
+        key: state.clients[client].name
+        for client, key in _get_client_keys(state).items()
+        if state.clients[client].serials and (run is None or run.is_present(client))
+    }
+    keys = frozenset({*names, (cluster.training_hours, cluster.time_zone)})
+    if not names or _have_overlap(keys, int(now) // 3600):
+        return ""
+    examples = [f"{name!r} has {text} in {zone}" for (text, zone), name in names.items()][:MAX_NAMED_CLIENTS]
+    examples += [f"the run has {cluster.training_hours} in {cluster.time_zone}"] * bool(
+        cluster.training_hours
     )
-    return not (run.is_paused or run.is_finished or run.settings.is_evaluation or is_prefetched)
+    return (
+        f"each step needs its clients together, but the training_hours never overlap: {'; '.join(examples)}"
+    )
+
+
+def _get_client_keys(state: ClusterState) -> dict[int, _HoursKey]:
+    return {
+        client: (entry.policy.training_hours, entry.policy.time_zone)
+        for client, entry in enumerate(state.clients)
+        if entry.policy.training_hours
+    }
+
+
+@functools.lru_cache(1)
+def _have_overlap(keys: frozenset[_HoursKey], unix_hour: int) -> bool:
+    return have_overlap(list(map(_parse_hours, keys)), unix_hour * 3600)
 
 
 @functools.lru_cache(4096)
 def _parse_hours(key: _HoursKey) -> TrainingHours:
-    return TrainingHours(*key, table="")
+    """A client may know a time zone that this host lacks."""
+    try:
+        return TrainingHours(*key, table="")
+    except ConfigurationError as error:
+        logger.warning("a client's hours are ignored: %s", error)
+        return TrainingHours("", "")

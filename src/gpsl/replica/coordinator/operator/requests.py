@@ -18,12 +18,13 @@ from gpsl.replica.coordinator.environment import Environment
 from gpsl.replica.coordinator.health.processes import HealthMonitor
 from gpsl.replica.coordinator.leadership import Leadership
 from gpsl.replica.coordinator.membership.certificates import CertificateTracker
+from gpsl.replica.coordinator.membership.client_hours import check_requested_hours
 from gpsl.replica.coordinator.operator import status
 from gpsl.replica.coordinator.operator.operations import (
     propose_change,
 )
 from gpsl.replica.coordinator.operator.read_barrier import ReadBarrier
-from gpsl.replica.coordinator.operator.run_requests import starts_run_at_once
+from gpsl.replica.coordinator.operator.run_requests import is_repeated, starts_run_at_once
 from gpsl.replica.coordinator.operator.task_changes import check_task_files
 from gpsl.replica.coordinator.proposer import Proposer
 from gpsl.replica.coordinator.task_preparation import TaskPreparation
@@ -148,6 +149,8 @@ class OperatorRequests:
                     self._task.check_final_evaluation(run)
                 if run and self._task.prepared and self._task.prepared.run_id == run.run_id:
                     check_task_files(request, run, self._task.prepared, self._task.build, self._environment)
+                if not is_repeated(request, proposer.proposed):
+                    check_requested_hours(request, proposer.proposed, self._environment.get_wall_time())
                 self._awaiting_commit.add(requester)
                 self._queued_changes[requester] = functools.partial(
                     self._handle_request, requester, operator, request

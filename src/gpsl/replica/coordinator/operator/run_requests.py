@@ -24,6 +24,13 @@ def starts_run_at_once(request: api.OperatorRequest, state: ClusterState) -> boo
     return isinstance(request, api.StartRun) and not (request.is_queued or _is_known(request.run_id, state))
 
 
+def is_repeated(request: api.ChangeRequest, state: ClusterState) -> bool:
+    """Return whether `request` has already taken effect."""
+    if isinstance(request, api.StartRun):
+        return _is_known(request.run_id, state)
+    return isinstance(request, api.IdentifiedRequest) and request.request_id in state.request_ids
+
+
 def propose_start(request: api.StartRun, operator: str, proposer: Proposer) -> None:
     state = proposer.proposed
     if _is_known(request.run_id, state):

@@ -154,7 +154,7 @@ def list_clients(
             row.sample_count = inventory.allocation.sample_count
         if epoch and epoch.get_allocation(client):
             row.state = "member"
-        row.certificate_expires_at = entry.get_expiry()
+        row.certificate_expires_at, row.policy = entry.get_expiry(), entry.policy
         if profile := profiles.get(client):
             row.release, row.task_digest = profile.release, profile.task_digest
             row.protocol_version = profile.protocol_version

@@ -101,6 +101,8 @@ class RowCopier:
         if leader_id != self._leader_id:
             lost_ids.update(self._peers.keys() & {self._leader_id})  # Its machine may be gone.
             self._leader_id, self.backup_id, self._inventory_time = leader_id, None, now
+            if leader_id not in (None, self._replica_id):
+                self._store.delete_memory_only_rows()
         for replica_id in sorted(lost_ids):
             self._peers.pop(replica_id, None)
             broadcast_command(self._environment, local.CloseLink(replica_id))
@@ -198,6 +200,8 @@ class RowCopier:
         copies = {} if self.backup_id is None else self._peers[self.backup_id].streams
         self.copied_bytes = self.uncopied_bytes = 0
         for key, stream in self._store.streams.items():
+            if not self._store.allows_disk(key.client):
+                continue
             copy = IntervalSet(copies[key].bounds if key in copies else ())
             for start, stop in stream.stored.list_intervals(stream.first_block, stream.block_count):
                 missing_count = sum(high - low for low, high in copy.list_gaps(start, stop))
@@ -210,7 +214,7 @@ class RowCopier:
         copies = [
             StreamCopy(s.key, s.file, s.stored.bounds, bool(s.on_disk), s.on_disk.bounds != s.reserved.bounds)
             for s in streams
-            if s.stored
+            if s.stored and store.allows_disk(s.key.client)
         ]
         inventory = StoreInventory(
             run_id,

@@ -23,6 +23,7 @@ from gpsl.replica.coordinator.prefetch.streams import build_stream_key, get_firs
 from gpsl.replica.coordinator.prefetch.uploads import OpenUpload, UploadScheduler
 from gpsl.replica.coordinator.prefetch.weights import RowWeights, WeightsCache, has_final_weights
 from gpsl.replica.coordinator.prefetch.window_feeder import WindowFeeder
+from gpsl.replica.coordinator.proposer import Proposer
 from gpsl.replica.coordinator.step.pipeline import Pipeline
 from gpsl.replica.coordinator.step.window import Window
 from gpsl.replica.coordinator.step.window_state import WindowState
@@ -40,6 +41,7 @@ class Leader(Protocol):
     run: RunState
     committed_run: RunState
     environment: Environment
+    proposer: Proposer
     pipeline: Pipeline | None
     sessions: Sessions
     membership: Membership
@@ -63,6 +65,8 @@ class Prefetcher:
         self._planned_state: object = None
         self._prune_count = store.prune_count
         self._reviewed_step = self._next_reviewed_client = 0
+        self._memory_only_plan: UploadPlan | None = None
+        """A shorter plan for the clients that forbid storage, if the memory cannot hold their part."""
         self._inventory_counts: dict[int, int] = {}
         self._loss_count = store.loss_count
         self._tick_time = leader.environment.get_time()
@@ -239,6 +243,9 @@ class Prefetcher:
         if self.final_weights:
             positions = self._feeder.get_earlier_end(self.final_weights)
             self._plan = UploadPlan(run, store.count_capacity_rows(), positions)
+            row_count = store.count_memory_only_horizon()
+            is_limited = row_count is not None and row_count < self._plan.row_count
+            self._memory_only_plan = UploadPlan(run, row_count or 0, positions) if is_limited else None
         committed_rows = (run.step_count - self._reviewed_step) * run.settings.training.batch_size
         if self._plan and (
             state != self._planned_state
@@ -252,19 +259,30 @@ class Prefetcher:
         window_ids = {rows.weights.weights_id for rows in all_rows if rows.has_plan}
         store.select_weights(self.final_weights.weights_id if self.final_weights else b"", window_ids)
 
+    def _may_request_rows(self, client: int) -> bool:
+        """The store follows the committed policy, so a stricter one must commit first."""
+        leader = self._leader
+        return (
+            client in leader.sessions
+            and leader.run.is_present(client)
+            and self._run.is_present(client)
+            and (leader.proposer.proposed.allows_row_storage(client) or not self.store.allows_disk(client))
+        )
+
     def _request_rows(self, windows: list[Window]) -> None:
-        leader, clients, self._due_clients = self._leader, self._due_clients, set()
+        clients, self._due_clients = self._due_clients, set()
         for client in sorted(clients) if windows or self._plan else ():
             for window in windows:
                 for run in window.stored_rows.list_runs(client) if client in window.missing_clients else ():
                     self.copier.fetch_required_blocks(*run)
-            if client in leader.sessions and leader.run.is_present(client) and self._run.is_present(client):
+            if self._may_request_rows(client):
                 for window in windows:
                     if client in (rows := window.stored_rows).missing_clients:
                         runs = rows.list_runs(client)
                         self._uploads.request_required_rows(client, runs, rows.weights, window.spec.window)
                 if self.final_weights and self._plan:
-                    targets = self._plan.iterate_targets(client)
+                    plan = None if self.store.allows_disk(client) else self._memory_only_plan
+                    targets = (plan or self._plan).iterate_targets(client)
                     self._uploads.request_target_rows(client, targets, self.final_weights)
         self._uploads.send_requests()
 

@@ -5,6 +5,7 @@ Rules:
   ended. So a late write never replaces a newer one.
 - The committed state alone decides what is deleted, so every replica deletes without a command.
 - Blocks go to the disk while `max_prefetch_bytes` and the `DiskMonitor` allow, and otherwise to memory.
+- The rows of a client whose policy forbids storage go to the leader's memory, and are not copied.
 """
 
 import dataclasses
@@ -86,6 +87,7 @@ class RowStore:
         self._deletions: dict[int, local.DeleteBlocks] = defaultdict(lambda: local.DeleteBlocks([], [], []))
         self._serials = [set(client.serials) for client in state.clients]
         self._pruned_index = self._pruned_step = self._unpruned_tick_count = 0
+        self._memory_only_clients = {c for c in range(len(state.clients)) if not state.allows_row_storage(c)}
         self._cleared_index = state.applied_index
         self._invalidation_indices: dict[int, int] = {}
 
@@ -124,13 +126,33 @@ class RowStore:
             0, training.max_in_flight_bytes - used_bytes - (MAX_OPEN_WINDOWS + 1) * self._snapshot_bytes
         )
 
-    def count_free_bytes(self) -> int:
-        return self._count_capacity_bytes() - self.disk_bytes - self.memory_bytes
+    def allows_disk(self, client: int) -> bool:
+        return client not in self._memory_only_clients
+
+    def count_free_bytes(self, client: int | None = None) -> int:
+        """With `client`, count only those that its rows may take."""
+        free_bytes = self._count_capacity_bytes() - self.disk_bytes - self.memory_bytes
+        if client is None or self.allows_disk(client):
+            return free_bytes
+        return min(free_bytes, self._count_memory_only_bytes() - self.memory_bytes)
 
     def count_capacity_rows(self) -> int:
         """Return how many uncommitted rows fit. The first and the last block of a stream are half unused."""
         block_count = self._count_capacity_bytes() // self.block_format.stored_bytes
         return max(0, block_count - len(self._state.clients)) * self.block_format.row_count
+
+    def count_memory_only_horizon(self) -> int | None:
+        """Return over how many of the next rows the memory holds those of all clients that forbid storage.
+
+        Return None if no such client has samples.
+        """
+        assert self._state.run
+        sample_counts, block_format = self._state.run.max_sample_counts, self.block_format
+        counts = [sample_counts.get(client, 0) for client in self._memory_only_clients]
+        if not any(counts):
+            return None
+        block_count = max(0, self._count_memory_only_bytes() // block_format.stored_bytes - len(counts))
+        return block_count * block_format.row_count * sum(sample_counts.values()) // sum(counts)
 
     def open_stream(self, key: StreamKey, allocation: Allocation) -> Stream:
         if (stream := self.streams.get(key)) is None:
@@ -150,7 +172,8 @@ class RowStore:
         """Reserve blocks of which none is reserved. The caller passes the transfer to a gateway."""
         byte_count = (stop - start) * stream.file.block_bytes
         stream.reserved.add_interval(start, stop)
-        if uses_disk := self.disk_bytes + byte_count <= self.max_disk_bytes:
+        has_room = self.disk_bytes + byte_count <= self.max_disk_bytes
+        if uses_disk := has_room and self.allows_disk(stream.key.client):
             stream.on_disk.add_interval(start, stop)
             stream.has_disk_file = True
             self.disk_bytes += byte_count
@@ -222,6 +245,10 @@ class RowStore:
         self.weights_id, weights_ids = weights_id, {weights_id, *other_ids}
         self._delete_streams([s for key, s in self.streams.items() if key.weights_id not in weights_ids])
 
+    def delete_memory_only_rows(self) -> None:
+        """Call this when another replica has become the leader."""
+        self._delete_streams([s for key, s in self.streams.items() if not self.allows_disk(key.client)])
+
     def handle_command(self, command: commands.Command) -> None:
         """Call this after `command` has been applied to the committed state."""
         run = self._state.run
@@ -230,9 +257,12 @@ class RowStore:
             if isinstance(command, commands.RevokeCertificates):
                 return  # The client itself has replaced them, as in a renewal.
             clients = {client for client, serials in enumerate(previous) if serials - self._serials[client]}
-            self.loss_count += bool(clients)
-            self._record_invalidated_range(clients)
-            self._delete_streams([stream for key, stream in self.streams.items() if key.client in clients])
+            self._delete_client_rows(clients)
+        elif isinstance(command, commands.RecordPolicy):
+            self._memory_only_clients.discard(command.client)
+            if not command.policy.allows_row_storage:
+                self._memory_only_clients.add(command.client)
+                self._delete_client_rows({command.client})
         elif isinstance(command, commands.ContinueRun):
             self._cleared_index = self._state.applied_index  # A peer may not know of the run's end yet.
         elif isinstance(command, commands.StartRun) or (run and invalidates_early_rows(run, command)):
@@ -255,6 +285,9 @@ class RowStore:
                 byte_count = row_count * self.block_format.row_dtype.itemsize
                 if byte_count >= PRUNE_FRACTION * (self.disk_bytes + self.memory_bytes):
                     self._prune_streams()
+        elif isinstance(command, commands.InitializeRun):
+            if self.memory_bytes and self.memory_bytes > self.count_max_memory_bytes():
+                self._delete_client_rows(self._memory_only_clients)
         elif isinstance(command, commands.InvalidateRows):
             self.invalidate_rows(command.client, command.epoch, command.ranges)
         elif isinstance(command, commands.DepartClients):
@@ -281,8 +314,21 @@ class RowStore:
         while self._deletions:
             self._environment.send_to_gateway(*self._deletions.popitem())
 
+    def _delete_client_rows(self, clients: set[int]) -> None:
+        self.loss_count += bool(clients)
+        self._record_invalidated_range(clients)
+        self._delete_streams([stream for key, stream in self.streams.items() if key.client in clients])
+
     def _record_invalidated_range(self, clients: Iterable[int]) -> None:
         self._invalidation_indices |= dict.fromkeys(clients, self._state.applied_index)
+
+    def _count_memory_only_bytes(self) -> int:
+        """Until the run has a schedule, assume that its windows take half of `max_in_flight_bytes`."""
+        run = self._state.run
+        assert run
+        return (
+            self.count_max_memory_bytes() if run.schedule else run.settings.training.max_in_flight_bytes // 2
+        )
 
     def _count_capacity_bytes(self) -> int:
         return max(self.max_disk_bytes, self.count_max_memory_bytes())

@@ -148,7 +148,7 @@ class UploadScheduler:
                 min_blocks = min(max_blocks, REFILL_FRACTION * (stop_block - first_block))
                 if stop == stop_block and not target.is_last and stop - start < min_blocks:
                     return
-                free_blocks = self._store.count_free_bytes() // block_format.stored_bytes
+                free_blocks = self._store.count_free_bytes(client) // block_format.stored_bytes
                 lead_blocks = earlier_blocks + start - first_block
                 stop = start + min(stop - start, max_blocks, lead_blocks + 1, free_blocks)
                 if stop <= start or session.ahead_count >= MAX_AHEAD_REQUESTS:

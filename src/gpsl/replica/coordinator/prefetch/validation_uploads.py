@@ -171,7 +171,9 @@ class ValidationUploader:
         assert upload.entry and upload.reply
         entry, reply = upload.entry, upload.reply
         start, stop = find_reply_blocks(store.layout, entry.total_rows, entry.max_rows, reply.first_row)
-        if store.count_free_bytes() < (stop - start) * store.block_format.stored_bytes:
+        if store.count_free_bytes(client) < (stop - start) * store.block_format.stored_bytes:
+            if not store.allows_disk(client):  # The memory may never have room, and other uploads wait.
+                del self._uploads[client]
             return
         stream = store.open_stream(
             build_stream_key(client, entry.allocation, entry.weights_id), entry.allocation

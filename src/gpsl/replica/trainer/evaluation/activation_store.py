@@ -14,6 +14,9 @@ MAX_MEMORY_BYTES = 2**26
 """More activations than this go to a temporary file."""
 _NONCE_BYTES = 12
 
+Extent = range | bytes
+"""The byte range of rows in the file, or the rows themselves if they must stay in memory."""
+
 
 class ActivationStore:
     """Most evaluations never read it. So a failed write discards the content, and does not raise."""
@@ -27,19 +30,21 @@ class ActivationStore:
         self.discard_reason = ""
         """Why the content is gone, or empty if it is complete."""
 
-    def append_rows(self, rows: memoryview) -> range:
+    def append_rows(self, rows: memoryview, allows_disk: bool = True) -> Extent:
         """Return the argument for `read_rows`."""
         self._byte_count += rows.nbytes
         if self._byte_count > self._max_bytes:
             self.discard_rows(f"they exceed training.max_in_flight_bytes = {self._max_bytes}")
         if not self.discard_reason:
             try:
-                return self._write_rows(rows)
+                return self._write_rows(rows) if allows_disk else bytes(rows)
             except OSError as error:
                 self.discard_rows(f"the leader's temporary directory (TMPDIR) cannot hold them: {error}")
         return range(0)
 
-    def read_rows(self, extent: range) -> memoryview:
+    def read_rows(self, extent: Extent) -> memoryview:
+        if isinstance(extent, bytes):
+            return memoryview(extent)
         self._file.seek(extent.start)
         nonce = extent.start.to_bytes(_NONCE_BYTES)
         return memoryview(self._cipher.decrypt(nonce, self._file.read(len(extent)), None))

@@ -60,7 +60,13 @@ class Evaluator:
                 case messages.EvaluateRows():
                     if request.is_first:
                         self._get_rows().clients.pop(request.client, None)
-                    self.add_rows(request.client, request.activations, request.labels, request.label_type)
+                    self.add_rows(
+                        request.client,
+                        request.activations,
+                        request.labels,
+                        request.label_type,
+                        request.allows_disk,
+                    )
                     self._get_rows().clients[request.client].sample_keys += request.sample_keys
                     return messages.RowsEvaluated(request.evaluation_id, request.client)
                 case messages.FinishEvaluation():
@@ -94,11 +100,16 @@ class Evaluator:
         return weights
 
     def add_rows(
-        self, client: int, activations: memoryview, labels: memoryview, label_type: RowType | None = None
+        self,
+        client: int,
+        activations: memoryview,
+        labels: memoryview,
+        label_type: RowType | None = None,
+        allows_disk: bool = True,
     ) -> None:
         self._pooled_metrics, label_type = None, label_type or self._layout.label
         with self._model.isolate_from_training():
-            self._get_rows().add_rows(client, activations, decode_rows(labels, label_type))
+            self._get_rows().add_rows(client, activations, decode_rows(labels, label_type), allows_disk)
 
     def discard_rows(self) -> None:
         """End the evaluation, if there is one, and release its activations."""

@@ -11,7 +11,7 @@ from gpsl.errors import TaskError
 from gpsl.ledger.layout import RowType
 from gpsl.model.task import Task
 from gpsl.model.tensors import decode_rows
-from gpsl.replica.trainer.evaluation.activation_store import ActivationStore
+from gpsl.replica.trainer.evaluation.activation_store import ActivationStore, Extent
 from gpsl.replica.trainer.evaluation.evaluation_model import EvaluationModel, flatten_outputs
 from gpsl.replica.trainer.evaluation.output_check import OutputCheck, Outputs
 
@@ -23,7 +23,7 @@ class Batch(NamedTuple):
     loss: float
     """Directly after the forward pass, or NaN if it is undefined."""
     copy_count: int = 1
-    extent: range = range(0)
+    extent: Extent = range(0)
     """Of the activations in the `ActivationStore`."""
 
 
@@ -49,7 +49,7 @@ class ValidationRows:
         self.clients: dict[int, ClientRows] = {}
         self.has_selection = type(model.task).select_metric_inputs is not Task.select_metric_inputs
 
-    def add_rows(self, client: int, activations: memoryview, labels: torch.Tensor) -> None:
+    def add_rows(self, client: int, activations: memoryview, labels: torch.Tensor, allows_disk: bool) -> None:
         batch_bytes = self._batch_size * self.row_type.row_bytes
         for index, batch_labels in enumerate(labels.split(self._batch_size)):
             content = activations[index * batch_bytes : (index + 1) * batch_bytes]
@@ -64,7 +64,9 @@ class ValidationRows:
             outputs = self._model.run_forward_pass(rows, seed_key)
             stored.check.record_pass(outputs, len(rows))
             loss = self._compute_batch_loss(outputs, torch.cat([batch_labels] * copy_count))
-            batch = Batch(outputs, batch_labels, loss, copy_count, self.store.append_rows(content))
+            batch = Batch(
+                outputs, batch_labels, loss, copy_count, self.store.append_rows(content, allows_disk)
+            )
             stored.batches.append(batch)
             if len(batch_labels) > 1:
                 self._check_permutation(stored.check, rows, outputs, seed_key)
