@@ -1,6 +1,7 @@
 import numpy as np
 import pytest
 
+from gpsl.sampling import permutation
 from gpsl.sampling.permutation import build_sample_order
 from gpsl.sampling.ranks import CHECKSUM_MODULUS, compute_row_checksum, convert_positions_to_ranks
 
@@ -18,3 +19,9 @@ def test_row_checksum_is_additive_and_detects_exchanged_rows():
     parts = compute_row_checksum(*rows[:, ::2]), compute_row_checksum(*rows[:, 1::2])
     assert sum(parts) % CHECKSUM_MODULUS == checksum
     assert compute_row_checksum(np.array([1, 0, 2, 3]), *rows[1:]) != checksum
+
+
+def test_samples_with_equal_sort_keys_keep_their_order(monkeypatch):
+    monkeypatch.setattr(permutation, "_draw_sort_keys", lambda length, _: np.arange(length, dtype="<u8") % 3)
+    expected = sorted(range(3000), key=lambda index: index % 3)
+    assert permutation.build_sample_order(3000, 0, 0, 0).tolist() == expected

@@ -104,7 +104,11 @@ def _build_head_candidates(sample_count: int, seed: int, epoch: int, client: int
 
 def _build_permutation(length: int, key: str) -> Array:
     """Sort by 64-bit SHAKE-128 values. Unlike a Feistel network, this is uniform for tiny lengths too."""
-    return np.argsort(_draw_sort_keys(length, key), kind="stable").astype(INDEX_DTYPE)
+    values = _draw_sort_keys(length, key)
+    order = np.argsort(values)
+    if not np.diff(values[order]).all():  # The stable sort takes several times as long.
+        order = np.argsort(values, kind="stable")
+    return order.astype(INDEX_DTYPE)
 
 
 def _draw_sort_keys(length: int, key: str) -> Array:
