@@ -105,9 +105,10 @@ def _build_head_candidates(sample_count: int, seed: int, epoch: int, client: int
 def _build_permutation(length: int, key: str) -> Array:
     """Sort by 64-bit SHAKE-128 values. Unlike a Feistel network, this is uniform for tiny lengths too."""
     values = _draw_sort_keys(length, key)
-    order = np.argsort(values)
-    if not np.diff(values[order]).all():  # The stable sort takes several times as long.
-        order = np.argsort(values, kind="stable")
+    index_mask = np.uint64(2 ** int(length).bit_length() - 1)
+    words = np.sort(values & ~index_mask | np.arange(length, dtype=np.uint64))  # Much faster than `argsort`.
+    has_tie = ((words[1:] ^ words[:-1]) <= index_mask).any()
+    order: Array = np.argsort(values, kind="stable") if has_tie else words & index_mask
     return order.astype(INDEX_DTYPE)
 
 

@@ -110,6 +110,12 @@ class CapturedPass:
         """If True, the next pass overwrites the last one's results and gradients."""
         return self._replay is not None
 
+    def check_replay(self) -> tuple[EagerPass, StateGuard] | None:
+        """Return the replay, which checks nothing itself, and its guard, if the state is unchanged."""
+        if self._replay and self._guard and self._guard.is_unchanged():
+            return self._replay.run_pass, self._guard
+        return None
+
     def run_pass(self, inputs: torch.Tensor, labels: torch.Tensor) -> PassResult:
         if self._guard and not self._guard.is_unchanged():
             self._guard = self._replay = None

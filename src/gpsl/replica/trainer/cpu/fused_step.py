@@ -52,11 +52,20 @@ class ReplayedStep:
         self._operands: list[object] = []
         self._recorder = _KernelRecorder([])
 
-    def try_step(self) -> bool:
+    @property
+    def is_current(self) -> bool:
+        """Whether the next step would repeat the recording."""
+        return bool(operands := self._list_operands()) and self._is_recorded(operands)
+
+    def try_step(self, is_checked: bool = False) -> bool:
+        """`is_checked` means that only PyTorch's schedulers have changed the optimizer since `is_current`."""
+        if is_checked and type(self._optimizer) is not SGD:  # A momentum of 0 changes the operands of SGD.
+            self._recorder.replay_calls()
+            return True
         optimizer, operands = self._optimizer, self._list_operands()
         if not operands:
             return False
-        if len(operands) == len(self._operands) and all(map(operator.is_, operands, self._operands)):
+        if self._is_recorded(operands):
             self._recorder.replay_calls()
             return True
         if not all(_can_fuse_group(optimizer, group) for group in optimizer.param_groups):
@@ -66,6 +75,9 @@ class ReplayedStep:
             step_optimizer(optimizer)
         self._operands = operands
         return True
+
+    def _is_recorded(self, operands: list[object]) -> bool:
+        return len(operands) == len(self._operands) and all(map(operator.is_, operands, self._operands))
 
     def _list_operands(self) -> list[object]:
         """Return the objects that decide which kernels run on which tensors, or none for a modified step."""

@@ -35,6 +35,7 @@ _CONSTANT_TYPES = (
     *(types.NoneType, types.EllipsisType, bool, int, float, str, bytes, range),
     *(torch.dtype, torch.device, torch.memory_format, torch.Size),
 )
+_CONTAINER_TYPES = (list, set, dict, OrderedDict)
 _PURE_CALLABLES = (
     *(abs, all, any, bool, dict, divmod, enumerate, float, int, isinstance, len, list, map, max, min, pow),
     *(range, reversed, round, slice, sorted, str, sum, super, tuple, zip, torch.Tensor, torch.no_grad),
@@ -56,6 +57,10 @@ _CONSTRUCTION_NAMES = frozenset(
 _get_tensor_state = operator.attrgetter("requires_grad", "_backward_hooks", "_post_accumulate_grad_hooks")
 
 
+def _list_global_hooks() -> list[object]:
+    return [value for key, value in vars(nn.modules.module).items() if key.startswith("_global_")]
+
+
 class StateGuard:
     """A snapshot of the state that calls of `roots` can read."""
 
@@ -73,10 +78,10 @@ class StateGuard:
         self._keys: list[str] = []
         self._containers: list[Collection[object]] = []
         self._cells: list[types.CellType] = []
+        self._assigned_cells: list[types.CellType] = []
         self._client_changes: dict[Cut, object] = {}
 
-        global_hooks = [v for key, v in vars(nn.modules.module).items() if key.startswith("_global_")]
-        pending = deque([*roots, *global_hooks])
+        pending = deque([*roots, *_list_global_hooks()])
         followed: set[tuple[int, str]] = set()
         while pending:
             while pending:
@@ -105,6 +110,20 @@ class StateGuard:
             and all(cut.list_client_changes() == changes for cut, changes in self._client_changes.items())
         )
 
+    @property
+    def mutable_values(self) -> list[object]:
+        """The lists, sets, dicts and closure cells that the code can change."""
+        values = self._visited.values()
+        containers = [value for value in values if type(value) in _CONTAINER_TYPES]
+        if not any(
+            type(v) is types.FunctionType and v.__globals__ is vars(nn.modules.module) for v in values
+        ):
+            containers = [value for value in containers if id(value) not in map(id, _list_global_hooks())]
+        return [*containers, *self._assigned_cells]
+
+    def reads_any(self, values: Iterable[object]) -> bool:
+        return not {*self._visited, *map(id, self._cells)}.isdisjoint(map(id, values))
+
     def _read_values(self) -> Iterator[object]:
         return chain(
             map(operator.call, self._getters, self._keys, repeat(_MISSING)),
@@ -130,7 +149,7 @@ class StateGuard:
             raise CaptureError(f"it can read more than {_MAX_VALUE_COUNT} objects")
         if kind in (tuple, frozenset):
             return list(value)
-        if kind in (list, set, dict, OrderedDict):
+        if kind in _CONTAINER_TYPES:
             if len(value) > _MAX_VALUE_COUNT:
                 raise CaptureError(f"it can read a {kind.__name__} of {len(value)} items")
             views = [value, value.values()] if isinstance(value, dict) and value else [value]
@@ -209,7 +228,9 @@ class StateGuard:
             name = instruction.argval
             if instruction.opname in _SIDE_EFFECT_INSTRUCTIONS:
                 raise CaptureError(f"{function.__qualname__} assigns or imports {name}")
-            if instruction.opname == "LOAD_GLOBAL":
+            if instruction.opname in ("STORE_DEREF", "DELETE_DEREF"):
+                self._assigned_cells += function.__closure__ or ()
+            elif instruction.opname == "LOAD_GLOBAL":
                 values.append(self._watch_entry(function.__globals__, name))
                 if name not in function.__globals__:
                     values.append(vars(builtins).get(name))

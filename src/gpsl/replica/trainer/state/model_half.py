@@ -239,16 +239,25 @@ class ModelHalf:
 
     def advance_scheduler(self, step_count: int) -> None:
         """Stop at the last planned step's rate. Clients or samples that enter later lengthen a run."""
+        with self.track_scheduler():
+            for _ in range(min(step_count, self._scheduler_steps_left)):
+                self.step_scheduler()
+
+    @contextlib.contextmanager
+    def track_scheduler(self) -> Iterator[None]:
+        """The block calls `step_scheduler`, and no other code of the Task."""
         self.own_changes.record_assignments()
-        step_count = min(step_count, self._scheduler_steps_left)
-        self._scheduler_steps_left -= step_count
-        if self.scheduler and step_count:
-            with self._scheduler_aliases.refuse_changes():
-                for _ in range(step_count):
-                    self._scale_rates(1 / self._rate_factor)  # It may derive a rate from the last one.
-                    self.scheduler.step()
-                    self._scale_rates(self._rate_factor)
+        with self._scheduler_aliases.refuse_changes():
+            yield
         self.own_changes.record_rates(self._scheduled_steps)
+
+    def step_scheduler(self) -> None:
+        if self._scheduler_steps_left > 0:
+            self._scheduler_steps_left -= 1
+            if self.scheduler:
+                self._scale_rates(1 / self._rate_factor)  # It may derive a rate from the last one.
+                self.scheduler.step()
+                self._scale_rates(self._rate_factor)
 
     def schedule_window(self, step_count: int) -> None:
         """Advance the scheduler through a window now, and keep the results for `apply_window_rates`."""
@@ -274,9 +283,10 @@ class ModelHalf:
     def _advance_to_last_step(self, step_count: int) -> list[float]:
         """Return each parameter group's learning rate, summed over the window's steps."""
         rates = [self.read_rates()]
-        for _ in range(step_count - 1):
-            self.advance_scheduler(1)
-            rates.append(self.read_rates())
+        with self.track_scheduler() if step_count > 1 else contextlib.nullcontext():
+            for _ in range(step_count - 1):
+                self.step_scheduler()
+                rates.append(self.read_rates())
         return list(map(sum, zip(*rates, strict=True)))
 
     def read_rates(self) -> list[float]:

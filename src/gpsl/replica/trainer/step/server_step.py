@@ -3,6 +3,7 @@
 import contextlib
 import functools
 import math
+import time
 from collections.abc import Callable, Generator
 from typing import NamedTuple
 
@@ -14,8 +15,9 @@ from gpsl.ledger.layout import Layout
 from gpsl.model.precision import select_precision
 from gpsl.model.randomness import derive_seed, seed_generators, seed_torch
 from gpsl.model.tensors import decode_rows, get_torch_dtype
-from gpsl.replica.trainer.cpu.captured_step import CapturedPass, PassResult
+from gpsl.replica.trainer.cpu.captured_step import CapturedPass, EagerPass, PassResult
 from gpsl.replica.trainer.cpu.fused_step import ReplayedStep, step_optimizer
+from gpsl.replica.trainer.cpu.scheduler_guard import SchedulerGuard
 from gpsl.replica.trainer.stale_update.loss_curvature import (
     HookDetector,
     LossCurvature,
@@ -27,6 +29,9 @@ from gpsl.replica.trainer.step.threaded_transfers import ThreadedRowTransfers, n
 from gpsl.settings import TrainingSettings
 
 _CHANNELS_LAST_FORMATS = {4: torch.channels_last, 5: torch.channels_last_3d}
+MIN_BURST_WINDOW_STEPS = 32
+MAX_BURST_S = 0.005
+"""A *burst* is consecutive replayed steps after one check of the Task's state. Requests wait for its end."""
 
 
 class WindowBatches(NamedTuple):
@@ -68,6 +73,7 @@ class ServerTrainer:
         )
         """Whether dequantized rows, which are a new tensor, are in the server model's input format."""
         self._replayed_step = ReplayedStep(server.optimizer) if server.optimizer else None
+        self._scheduler_guard: SchedulerGuard | None = None
         self._passes = {
             needs_input_gradient: CapturedPass(
                 functools.partial(self._run_eager_pass, needs_input_gradient),
@@ -117,7 +123,7 @@ class ServerTrainer:
     def run_steps(
         self, window: int, completed_steps: int, batches: WindowBatches, measures_curvature: bool = False
     ) -> Generator[None, None, StepResults]:
-        """Run the window's steps and yield between them."""
+        """Run the window's steps and yield between them or their bursts."""
         curvatures, has_activation_gradient = [LossCurvature()], not batches.needs_gradients
         training, device, transfers = self._training, self._device, batches.rows
         self._are_batches_allocated = transfers.allocates_batches or self._accepts_dequantized_rows
@@ -126,9 +132,14 @@ class ServerTrainer:
         captured_pass = self._passes[batches.needs_gradients]
         seed_generators(device, training.seed, "server window", window)
         first_seed = derive_seed(training.seed, "server step") + completed_steps
-        for step in range(batches.step_count):
+        step = 0
+        while step < batches.step_count:
             if step:
                 yield
+            if step and (burst_losses := self._run_burst(batches, step, first_seed)):
+                losses[step : step + len(burst_losses)] = torch.tensor(burst_losses, dtype=losses.dtype)
+                step += len(burst_losses)
+                continue
             rows = transfers.read_activations(step)
             seed_torch(device, first_seed + step)
             with transfers.overlap_pass(step), self._server.watch_rates("compute_loss or the server model"):
@@ -139,11 +150,8 @@ class ServerTrainer:
                     )
                 else:
                     losses[step], input_gradient = captured_pass.run_pass(rows, labels)
-            if input_gradient is not None:
-                has_activation_gradient = True
-                transfers.write_gradients(step, input_gradient)
-            elif batches.needs_gradients:
-                transfers.write_gradients(step, self._allocate_batch().zero_())
+            has_activation_gradient |= input_gradient is not None
+            self._write_gradients(batches, step, input_gradient)
             del rows, input_gradient  # Gradients that nothing else refers to can be written later.
             if step < batches.step_count - 1:
                 transfers.prefetch_activations(step + 1)
@@ -151,7 +159,48 @@ class ServerTrainer:
                 loss_values = _read_losses(losses, completed_steps)
                 batches.on_gradients()
             self._update_weights(captured_pass.is_replaying)
+            self._server.advance_scheduler(1)
+            step += 1
         return StepResults(loss_values, curvatures[-1], has_activation_gradient)
+
+    def _run_burst(self, batches: WindowBatches, first_step: int, first_seed: int) -> list[float]:
+        """Run steps before the window's last one, if they can be replayed unchecked. Return their losses."""
+        server, transfers, losses = self._server, batches.rows, list[float]()
+        if not (run_pass := self._check_burst(batches)):
+            return losses
+        deadline = time.perf_counter() + MAX_BURST_S
+        with server.track_scheduler():
+            for step in range(first_step, batches.step_count - 1):
+                rows = transfers.read_activations(step)
+                seed_torch(self._device, first_seed + step)
+                loss, input_gradient = run_pass(rows, batches.read_labels(step))
+                self._write_gradients(batches, step, input_gradient)
+                losses.append(loss.item())
+                self._update_weights(are_gradients_reused=True, is_checked=True)
+                server.step_scheduler()
+                if time.perf_counter() > deadline:
+                    break
+        return losses
+
+    def _check_burst(self, batches: WindowBatches) -> EagerPass | None:
+        """Return the replayed pass, if no step can change the result of any check."""
+        server, guard = self._server, self._scheduler_guard
+        if batches.step_count < MIN_BURST_WINDOW_STEPS or type(batches.rows) is not RowTransfers:
+            return None
+        if (guard and guard.is_refused) or not (self._replayed_step and self._replayed_step.is_current):
+            return None
+        if not (server.optimizer and (replay := self._passes[batches.needs_gradients].check_replay())):
+            return None
+        run_pass, pass_guard = replay
+        if not (guard and guard.pass_guard is pass_guard):
+            guard = self._scheduler_guard = SchedulerGuard(server.scheduler, server.optimizer, pass_guard)
+        return run_pass if guard.check_isolation() else None
+
+    def _write_gradients(self, batches: WindowBatches, step: int, gradient: torch.Tensor | None) -> None:
+        if gradient is not None:
+            batches.rows.write_gradients(step, gradient)
+        elif batches.needs_gradients:
+            batches.rows.write_gradients(step, self._allocate_batch().zero_())
 
     def _build_transfers(self, activations: memoryview, gradients: memoryview | None) -> RowTransfers:
         layout, batch_size = self._layout, self._training.batch_size
@@ -199,17 +248,16 @@ class ServerTrainer:
             loss.backward()
         return PassResult(loss.detach(), inputs.grad)
 
-    def _update_weights(self, are_gradients_reused: bool) -> None:
+    def _update_weights(self, are_gradients_reused: bool, is_checked: bool = False) -> None:
         server = self._server
         server.clip_gradients()
-        is_stepped = are_gradients_reused and self._replayed_step and self._replayed_step.try_step()
+        is_stepped = are_gradients_reused and self._replayed_step and self._replayed_step.try_step(is_checked)
         if server.optimizer and not is_stepped:
             for parameter in self._parameters if are_gradients_reused else ():
                 if parameter.grad is not None:  # The optimizer may keep it in its state.
                     parameter.grad = parameter.grad.clone()
             with server.wrap_optimizer_step():
                 step_optimizer(server.optimizer)
-        server.advance_scheduler(1)
 
 
 def _read_losses(losses: torch.Tensor, completed_steps: int) -> list[float]:
