@@ -17,6 +17,8 @@ enum {
     MIN_SIDE = 8,      /* Copying a panel does not pay for fewer rows, nor a vector for fewer columns. */
     SPARSE_VECTORS = 8,   /* Independent sums for two FMA units with a latency of 4 cycles. */
     MIN_SPARSE_SIDE = 64, /* Finding the zeros does not pay for fewer rows or a smaller depth. */
+    SPARSE_GROUP_ROWS = 128,
+    MAX_SPARSE_DENSITY = 55, /* The percentage of nonzeros in A up to which skipping its zeros pays. */
     DENSITY_SAMPLES = 128,
 };
 
@@ -44,25 +46,6 @@ INLINE product slice_product(product p, ptrdiff_t row, ptrdiff_t column) {
     return p;
 }
 
-/* Copy column-major `source` to row-major `target`. The last column is repeated up to a multiple of 4. */
-INLINE void transpose_into(float *target, ptrdiff_t target_stride, matrix source, ptrdiff_t rows,
-                           ptrdiff_t columns) {
-    for (ptrdiff_t column = 0; column < columns; column += 4) {
-        const float *starts[4];
-        for (int i = 0; i < 4; i++)
-            starts[i] = source.data + MIN(column + i, columns - 1) * source.column_stride;
-        ptrdiff_t row = 0;
-        for (; row + 4 <= rows; row += 4) {
-            __m128 block[4];
-            for (int i = 0; i < 4; i++) block[i] = _mm_loadu_ps(starts[i] + row);
-            _MM_TRANSPOSE4_PS(block[0], block[1], block[2], block[3]);
-            for (int i = 0; i < 4; i++) _mm_store_ps(target + (row + i) * target_stride + column, block[i]);
-        }
-        for (; row < rows; row++)
-            for (int i = 0; i < 4; i++) target[row * target_stride + column + i] = starts[i][row];
-    }
-}
-
 /* Return the percentage of nonzeros in a sample of A. The factor 37 spreads the sample over the depth. */
 static int estimate_density(product p) {
     int nonzero_count = 0;
@@ -76,13 +59,13 @@ static int estimate_density(product p) {
 #define TARGET "avx2,fma,bmi"
 #define LANES 8
 #define TILE_VECTORS 2
-#define MAX_SPARSE_DENSITY 55
 #define MASK_AVX2(count) \
     _mm256_cmpgt_epi32(_mm256_set1_epi32(count), _mm256_setr_epi32(0, 1, 2, 3, 4, 5, 6, 7))
 #define LOAD_MASKED(source, count) _mm256_maskload_ps(source, MASK_AVX2(count))
 #define STORE_MASKED(target, count, values) _mm256_maskstore_ps(target, MASK_AVX2(count), values)
 #define NONZERO_LANES(values) _mm256_movemask_ps(_mm256_cmp_ps(values, _mm256_setzero_ps(), _CMP_NEQ_UQ))
-#define RECTIFY(values) _mm256_max_ps(_mm256_setzero_ps(), values)
+#define INTRINSIC(name) _mm256_##name##_ps
+#define LOAD_QUADS(starts, row) _mm256_loadu2_m128((starts)[4] + row, (starts)[0] + row)
 #define APPLY_GATE(values, gate) _mm256_and_ps(values, _mm256_cmp_ps(gate, _mm256_setzero_ps(), _CMP_NLE_UQ))
 #define NAME(name) name##_avx2
 #include "_sgemm_kernel.h"
@@ -90,11 +73,15 @@ static int estimate_density(product p) {
 #define TARGET "avx512f,bmi"
 #define LANES 16
 #define TILE_VECTORS 4
-#define MAX_SPARSE_DENSITY 40
 #define LOAD_MASKED(source, count) _mm512_maskz_loadu_ps((1 << (count)) - 1, source)
 #define STORE_MASKED(target, count, values) _mm512_mask_storeu_ps(target, (1 << (count)) - 1, values)
 #define NONZERO_LANES(values) _mm512_cmp_ps_mask(values, _mm512_setzero_ps(), _CMP_NEQ_UQ)
-#define RECTIFY(values) _mm512_max_ps(_mm512_setzero_ps(), values)
+#define INTRINSIC(name) _mm512_##name##_ps
+#define INSERT_QUAD(values, starts, row, lane) \
+    _mm512_insertf32x4(values, _mm_loadu_ps((starts)[4 * lane] + row), lane)
+#define LOAD_QUADS(starts, row)                                                                     \
+    INSERT_QUAD(INSERT_QUAD(INSERT_QUAD(_mm512_castps128_ps512(_mm_loadu_ps((starts)[0] + row)), \
+                                        starts, row, 1), starts, row, 2), starts, row, 3)
 #define APPLY_GATE(values, gate) \
     _mm512_maskz_mov_ps(_mm512_cmp_ps_mask(gate, _mm512_setzero_ps(), _CMP_NLE_UQ), values)
 #define NAME(name) name##_avx512

@@ -3,10 +3,11 @@
  *   TARGET        the instruction set, as GCC names it
  *   LANES         floats in a vector
  *   TILE_VECTORS  vectors in a row of the widest tile, whose six rows of sums must fit in the registers
- *   MAX_SPARSE_DENSITY         the percentage of nonzeros in A up to which skipping its zeros pays
  *   LOAD_MASKED, STORE_MASKED  access only the first `count` lanes
  *   NONZERO_LANES(values)      a bit for each lane that is not zero, NaN included
- *   RECTIFY(values), APPLY_GATE(values, gate)  a ReLU and its gradient, which both keep NaN
+ *   APPLY_GATE(values, gate)   0 in each lane where gate <= 0
+ *   LOAD_QUADS(starts, row)    four values from `row` on of every fourth of `starts`
+ *   INTRINSIC(name)            the intrinsic of that name for a vector
  *   NAME(name)    a unique name
  */
 
@@ -28,11 +29,34 @@ FUNCTION INLINE void NAME(store_lanes)(float *target, int count, vector values) 
         STORE_MASKED(target, count, values);
 }
 
+/* Copy column-major `source` to row-major `target`. The last column is repeated to fill a vector. */
+FUNCTION INLINE void NAME(transpose_into)(float *target, ptrdiff_t stride, matrix source, ptrdiff_t rows,
+                                          ptrdiff_t columns) {
+    for (ptrdiff_t column = 0, row; column < columns; column += LANES) {
+        const float *starts[LANES];
+        for (int i = 0; i < LANES; i++) starts[i] = slice_matrix(source, 0, MIN(column + i, columns - 1)).data;
+        for (row = 0; row + 4 <= rows; row += 4) {
+            vector quads[4]; /* Each 128-bit lane holds a matrix of 4 x 4. */
+            UNROLL for (int i = 0; i < 4; i++) quads[i] = LOAD_QUADS(starts + i, row);
+            vector low = INTRINSIC(unpacklo)(quads[0], quads[1]), high = INTRINSIC(unpackhi)(quads[0], quads[1]);
+            vector next_low = INTRINSIC(unpacklo)(quads[2], quads[3]);
+            vector next_high = INTRINSIC(unpackhi)(quads[2], quads[3]);
+            quads[0] = INTRINSIC(shuffle)(low, next_low, 0x44);
+            quads[1] = INTRINSIC(shuffle)(low, next_low, 0xEE);
+            quads[2] = INTRINSIC(shuffle)(high, next_high, 0x44);
+            quads[3] = INTRINSIC(shuffle)(high, next_high, 0xEE);
+            UNROLL for (int i = 0; i < 4; i++) *(vector *)(target + (row + i) * stride + column) = quads[i];
+        }
+        for (; row < rows; row++)
+            for (int i = 0; i < LANES; i++) target[row * stride + column + i] = starts[i][row];
+    }
+}
+
 /* Copy B into rows of `stride` values. Lanes past `columns` are undefined, and never reach C. */
 FUNCTION INLINE void NAME(pack_panel)(float *panel, ptrdiff_t stride, matrix b, ptrdiff_t depth,
                                       ptrdiff_t columns) {
     if (b.column_stride != 1) {
-        transpose_into(panel, stride, b, depth, columns);
+        NAME(transpose_into)(panel, stride, b, depth, columns);
         return;
     }
     for (ptrdiff_t k = 0; k < depth; k++)
@@ -51,7 +75,7 @@ FUNCTION INLINE void NAME(store_sums)(const product *p, ptrdiff_t row, int vecto
         const float *addend = slice_matrix(p->addend, row, 0).data;
         FOR_EACH_VECTOR sums[v] += p->beta * NAME(load_lanes)(addend + v * LANES, LANE_COUNT);
     }
-    if (p->is_rectified) FOR_EACH_VECTOR sums[v] = RECTIFY(sums[v]);
+    if (p->is_rectified) FOR_EACH_VECTOR sums[v] = INTRINSIC(max)((vector){0}, sums[v]);
     if (p->gate) {
         const float *gate = p->gate + row * p->c_stride;
         FOR_EACH_VECTOR sums[v] = APPLY_GATE(sums[v], NAME(load_lanes)(gate + v * LANES, LANE_COUNT));
@@ -126,23 +150,27 @@ FUNCTION INLINE int NAME(is_finite)(const vector *values, ptrdiff_t count) {
     return !NONZERO_LANES(zeros[0]);
 }
 
-/* a_stride is the column stride of A. It is a constant at one of the calls. */
+/* a_stride is the column stride of A, and a constant at one of the calls. Only half of the panel fits in the
+ * L1 cache, so a group of rows takes its terms from one half, and then from the other. */
 FUNCTION INLINE void NAME(multiply_nonzeros)(const product *p, ptrdiff_t a_stride, nonzero_masks masks,
                                              const vector *panel) {
-    for (ptrdiff_t row = 0; row < p->rows; row++) {
-        vector sums[SPARSE_VECTORS] = {0};
-        UNROLL for (ptrdiff_t first_k = 0; first_k < PANEL_DEPTH; first_k += 64) {
-            const float *a_row = slice_matrix(p->a, row, first_k).data;
-            uint64_t mask = masks[first_k / 32][row] | (uint64_t)masks[first_k / 32 + 1][row] << 32;
-            for (; mask; mask &= mask - 1) {
-                ptrdiff_t k = _tzcnt_u64(mask);
-                const vector *b_row = panel + k * SPARSE_VECTORS;
-                __asm__("" : "+r"(b_row)); /* Otherwise GCC computes each vector's address anew. */
-                UNROLL for (int v = 0; v < SPARSE_VECTORS; v++)
-                    sums[v] += a_row[k * a_stride] * b_row[first_k * SPARSE_VECTORS + v];
+    _Alignas(64) vector partial_sums[SPARSE_GROUP_ROWS][SPARSE_VECTORS];
+    for (ptrdiff_t first_row = 0; first_row < p->rows; first_row += SPARSE_GROUP_ROWS) {
+        UNROLL for (ptrdiff_t first_k = 0; first_k < PANEL_DEPTH; first_k += 64)
+            for (ptrdiff_t row = first_row; row < MIN(first_row + SPARSE_GROUP_ROWS, p->rows); row++) {
+                vector sums[SPARSE_VECTORS], *saved = partial_sums[row - first_row];
+                UNROLL for (int v = 0; v < SPARSE_VECTORS; v++) sums[v] = first_k ? saved[v] : (vector){0};
+                const float *a_row = slice_matrix(p->a, row, first_k).data;
+                uint64_t mask = masks[first_k / 32][row] | (uint64_t)masks[first_k / 32 + 1][row] << 32;
+                for (; mask; mask &= mask - 1) {
+                    ptrdiff_t k = _tzcnt_u64(mask);
+                    const vector *b_row = panel + (first_k + k) * SPARSE_VECTORS;
+                    __asm__("" : "+r"(b_row)); /* Otherwise GCC computes each vector's address anew. */
+                    UNROLL for (int v = 0; v < SPARSE_VECTORS; v++) sums[v] += a_row[k * a_stride] * b_row[v];
+                }
+                if (first_k + 64 == PANEL_DEPTH) NAME(store_sums)(p, row, SPARSE_VECTORS, LANES, sums);
+                else UNROLL for (int v = 0; v < SPARSE_VECTORS; v++) saved[v] = sums[v];
             }
-        }
-        NAME(store_sums)(p, row, SPARSE_VECTORS, LANES, sums);
     }
 }
 
@@ -193,10 +221,10 @@ FUNCTION static void NAME(multiply_block)(product block) {
 #undef TARGET
 #undef LANES
 #undef TILE_VECTORS
-#undef MAX_SPARSE_DENSITY
 #undef LOAD_MASKED
 #undef STORE_MASKED
 #undef NONZERO_LANES
-#undef RECTIFY
+#undef LOAD_QUADS
+#undef INTRINSIC
 #undef APPLY_GATE
 #undef NAME
