@@ -1,12 +1,17 @@
 """A client serves, and can time out, only within its own hours."""
 
 import dataclasses
+from collections import Counter
 
+import pytest
 from msgspec.structs import replace
 
 from gpsl.ledger import commands
 from gpsl.protocol import operator_messages as api
+from gpsl.replica.coordinator.prefetch.horizons import divide_capacity
 from tests.simulations.cluster import run_checker
+from tests.simulations.cluster.row_store import BLOCK_ROWS, build_store_scenario, use_small_frozen_store
+from tests.simulations.cluster.simulation import run_scenario
 from tests.simulations.cluster.test_liveness import disable_logging  # noqa: F401
 from tests.simulations.cluster.test_task_packages import (
     SETTINGS,
@@ -15,6 +20,7 @@ from tests.simulations.cluster.test_task_packages import (
     list_departures,
     run_without_faults,
 )
+from tests.simulations.cluster.unreadable_samples import NoFaultInjector
 from tests.simulations.cluster.worker import HashWorker
 
 
@@ -108,3 +114,49 @@ def test_hours_that_never_overlap_pause_the_run_and_are_then_refused(tmp_path, m
     assert message in error and all(message in reply.detail for reply in replies[:3])
     assert replies[3:5] == [api.Done()] * 2
     assert "'0' has 00:00-06:00 in UTC; the run has 12:00-13:00 in UTC" in replies[5].detail
+
+
+def test_client_with_hours_gets_more_of_a_small_store():
+    """Client 0 stops uploading, so the others fill the store."""
+    row_counts = Counter()
+
+    class StallingInjector(NoFaultInjector):
+        def __init__(self, simulation):
+            super().__init__(simulation)
+            simulation.clients[0].defect = "hang"
+            self._scheduler.schedule(20.0, self._count_stored_rows)
+
+        def _count_stored_rows(self):
+            store = self._cluster.get_leader().process.application.coordinator.store
+            for key, stream in store.streams.items():
+                intervals = stream.stored.list_intervals(0, stream.block_count)
+                row_counts[key.client] += sum(stop - start for start, stop in intervals) * BLOCK_ROWS
+            assert store.count_free_bytes() >= 0
+            client = self._simulation.clients[0]
+            client.kill(resets_connections=True)
+            client.defect = None
+            client.start()
+
+    scenario = dataclasses.replace(
+        build_store_scenario(0, max_prefetch_bytes=6000, departure_timeout_s=60.0),
+        sample_counts=[200] * 5,
+        client_hours=("", "00:00-23:00"),
+        has_validation=False,
+        fault_duration=30.0,
+    )
+    with use_small_frozen_store(memory_bytes=0):
+        run_scenario(0, scenario, StallingInjector)
+    assert row_counts[1] > 3 * max(row_counts[client] for client in (2, 3, 4)) > 0
+
+
+@pytest.mark.parametrize(
+    ("hours_share", "remaining_rows", "expected"),
+    [
+        (0.2, 10**6, (500, 3000)),
+        (0.25, 1600, (800, 1600)),
+        (0.2, 900, (1000, 1000)),
+        (1, 10**6, (1000, 1000)),
+    ],
+)
+def test_horizons_fill_the_store_and_end_with_the_run(hours_share, remaining_rows, expected):
+    assert divide_capacity(1000, hours_share, remaining_rows) == pytest.approx(expected, abs=1)

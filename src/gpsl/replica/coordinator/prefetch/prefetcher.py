@@ -16,8 +16,8 @@ from gpsl.replica.coordinator.membership.departures import Membership
 from gpsl.replica.coordinator.membership.sample_reports import SampleReports
 from gpsl.replica.coordinator.membership.sessions import Sessions
 from gpsl.replica.coordinator.prefetch.copier import RowCopier
+from gpsl.replica.coordinator.prefetch.horizons import ClientPlans
 from gpsl.replica.coordinator.prefetch.intervals import Interval
-from gpsl.replica.coordinator.prefetch.lead import UploadPlan
 from gpsl.replica.coordinator.prefetch.store import RowStore, TransferEvent
 from gpsl.replica.coordinator.prefetch.streams import build_stream_key, get_first_rank
 from gpsl.replica.coordinator.prefetch.uploads import OpenUpload, UploadScheduler
@@ -61,12 +61,10 @@ class Prefetcher:
         self._weights = WeightsCache(run, weight_bytes, leader.environment.read_blob)
         self._feeder = WindowFeeder(run, store, self._weights, leader.environment)
         self.final_weights: RowWeights | None = None
-        self._plan: UploadPlan | None = None
+        self._plan: ClientPlans | None = None
         self._planned_state: object = None
         self._prune_count = store.prune_count
         self._reviewed_step = self._next_reviewed_client = 0
-        self._memory_only_plan: UploadPlan | None = None
-        """A shorter plan for the clients that forbid storage, if the memory cannot hold their part."""
         self._inventory_counts: dict[int, int] = {}
         self._loss_count = store.loss_count
         self._tick_time = leader.environment.get_time()
@@ -242,10 +240,7 @@ class Prefetcher:
         self._plan = None
         if self.final_weights:
             positions = self._feeder.get_earlier_end(self.final_weights)
-            self._plan = UploadPlan(run, store.count_capacity_rows(), positions)
-            row_count = store.count_memory_only_horizon()
-            is_limited = row_count is not None and row_count < self._plan.row_count
-            self._memory_only_plan = UploadPlan(run, row_count or 0, positions) if is_limited else None
+            self._plan = ClientPlans(self._leader.proposer.committed, store, positions)
         committed_rows = (run.step_count - self._reviewed_step) * run.settings.training.batch_size
         if self._plan and (
             state != self._planned_state
@@ -281,8 +276,7 @@ class Prefetcher:
                         runs = rows.list_runs(client)
                         self._uploads.request_required_rows(client, runs, rows.weights, window.spec.window)
                 if self.final_weights and self._plan:
-                    plan = None if self.store.allows_disk(client) else self._memory_only_plan
-                    targets = (plan or self._plan).iterate_targets(client)
+                    targets = self._plan.iterate_targets(client)
                     self._uploads.request_target_rows(client, targets, self.final_weights)
         self._uploads.send_requests()
 

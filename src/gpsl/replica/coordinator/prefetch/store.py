@@ -141,18 +141,10 @@ class RowStore:
         block_count = self._count_capacity_bytes() // self.block_format.stored_bytes
         return max(0, block_count - len(self._state.clients)) * self.block_format.row_count
 
-    def count_memory_only_horizon(self) -> int | None:
-        """Return over how many of the next rows the memory holds those of all clients that forbid storage.
-
-        Return None if no such client has samples.
-        """
-        assert self._state.run
-        sample_counts, block_format = self._state.run.max_sample_counts, self.block_format
-        counts = [sample_counts.get(client, 0) for client in self._memory_only_clients]
-        if not any(counts):
-            return None
-        block_count = max(0, self._count_memory_only_bytes() // block_format.stored_bytes - len(counts))
-        return block_count * block_format.row_count * sum(sample_counts.values()) // sum(counts)
+    def count_memory_only_rows(self) -> int:
+        """Like `count_capacity_rows`, for the clients that forbid storage."""
+        block_count = self._count_memory_only_bytes() // self.block_format.stored_bytes
+        return max(0, block_count - len(self._memory_only_clients)) * self.block_format.row_count
 
     def open_stream(self, key: StreamKey, allocation: Allocation) -> Stream:
         if (stream := self.streams.get(key)) is None:
