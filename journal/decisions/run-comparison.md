@@ -24,6 +24,7 @@ dies with a restart of all replicas. The limits are:
 - A sample has at most 1,024 values, because the output of an autoencoder is the image.
 
 Without ids, the key covers the input and the label. The dataset index would also pair two Tasks with different transforms, but pairs wrong samples silently after an insertion.
+Hashing each row through `tree_map` took 56 µs a sample of 14 features, in every evaluation. Slicing the batch's bytes takes 5 µs.
 
 ## Who computes
 
@@ -52,3 +53,5 @@ Two models often agree on all samples of a small clinic, and the plain jackknife
 therefore gets 1/n² more. A Task's own metric has no known scale, and gets nothing. The last row is why a client derives a sample's group from its patient.
 
 The interval treats the clinics as fixed, and the two trained models too. It says nothing about another seed, and the output states that.
+In a trial on real processes, two runs of 16 steps that differed only in their seed had an AUROC difference of -0.0086, with an interval of -0.0092 to -0.0081
+on 300,000 samples. That comparison took 65 s on a loaded machine, and each run kept 34 MB on every replica.

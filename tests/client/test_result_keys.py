@@ -1,7 +1,10 @@
 """A validation sample keeps its key across runs, and only its client can compute that key."""
 
+import numpy as np
 import pytest
+import torch
 
+from gpsl.client.validation.result_keys import ResultKeys
 from gpsl.ledger.sample_results import KEY_BYTES
 from tests.client.split_clinic import Clinic
 from tests.client.test_sample_identity import NumberedSamples, get_numbers
@@ -34,6 +37,11 @@ def test_key_follows_its_sample_and_depends_on_the_salt(tmp_path, has_ids):
     assert set(keys.values()).isdisjoint(
         list_keys(clinic, NumberedSamples(range(100, 130), has_ids)).values()
     )
+
+
+@pytest.mark.parametrize("inputs", [torch.zeros(5, 1), ["a", "b"], torch.eye(2).to_sparse()])
+def test_batch_whose_rows_cannot_be_hashed_has_no_keys(inputs):
+    assert ResultKeys(None, None, b"").compute_keys(np.arange(2), inputs, torch.zeros(2)) == b""
 
 
 def test_samples_of_a_patient_share_their_group(tmp_path):

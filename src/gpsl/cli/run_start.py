@@ -90,11 +90,18 @@ def build_request(
     checks_task: bool,
 ) -> "StartRun":
     """Read the weights, and pack, check and sign the Task."""
+    from gpsl.deployment.bundle import load_bundle
     from gpsl.deployment.packages.archive import install_temporarily
     from gpsl.protocol import operator_messages as api
 
     if example_data and not task_dir:
         raise ConfigurationError("--example-data applies to --task-dir only")
+    if not task_dir and settings.training.task != (bundle_task := load_bundle(bundle, "operator").task):
+        print_lines(
+            f"note: the bundles name the task {bundle_task}; "
+            f"clients serve this run only with --task {settings.training.task}",
+            to_stderr=True,
+        )
     weights_label = f"{'--weights' if settings.is_evaluation else '--initial-weights'} {weights_path}"
     weights = _read_initial_weights(weights_path, weights_label) if weights_path else None
     archive = pack_task(task_dir, settings) if task_dir else None
@@ -167,12 +174,6 @@ def load_run_settings(
         raise ConfigurationError(
             f"{path}: cluster.election_timeout_ms is {cluster_file.cluster.election_timeout_ms}, "
             f"but `gpsl init` fixed it at {bundle.election_timeout_ms}"
-        )
-    if cluster_file.training.task != bundle.task:
-        print_lines(
-            f"note: the bundles name the task {bundle.task}; "
-            f"clients serve this run only with --task {cluster_file.training.task}",
-            to_stderr=True,
         )
     return cluster_file.get_run_settings()
 

@@ -9,12 +9,12 @@ import hashlib
 from typing import Any
 
 import torch
-from torch.utils._pytree import tree_map
+from torch.utils._pytree import tree_leaves
 
 from gpsl.client.datasets.dataset_source import DatasetSource
 from gpsl.client.datasets.sample_keys import list_group_keys, list_sample_ids
-from gpsl.client.datasets.sample_search import hash_values
 from gpsl.ledger.sample_results import GROUP_COUNT, KEY_BYTES
+from gpsl.model.tensors import encode_tensor
 from gpsl.sampling.draws import Array
 
 
@@ -29,28 +29,35 @@ class ResultKeys:
                 self._id_keys = ids.keys
 
     def compute_keys(self, rows: Array, inputs: Any, labels: torch.Tensor) -> bytes:
-        """`inputs` and `labels` are the loaded `rows` of the dataset."""
-        keys = []
-        for index, row in enumerate(rows.tolist()):
-            if self._id_keys is None:
-                identity = hash_values(_select_row((inputs, labels), index, len(rows)))
-            else:
-                identity = self._id_keys[row].tobytes()
-            has_group = self._group_keys is not None and self._group_keys[row]
-            group = (
-                self._group_keys[row].tobytes() if self._group_keys is not None and has_group else identity
+        """Return the keys of the loaded `rows`, or b"" if neither ids nor the batch identify its samples."""
+        if self._id_keys is None:
+            if not (identities := _hash_rows((inputs, labels), len(rows))):
+                return b""
+        else:
+            identities = _split_rows(self._id_keys[rows].tobytes(), len(rows))
+        groups = [0] * len(rows) if self._group_keys is None else self._group_keys[rows].tolist()
+        keys = bytearray()
+        for identity, group in zip(identities, groups, strict=True):
+            keys.append(
+                self._hash_value(b"group" + (group.to_bytes(8) if group else identity))[0] % GROUP_COUNT
             )
-            group_index = self._hash_value(b"group" + group)[0] % GROUP_COUNT
-            keys.append(bytes([group_index]) + self._hash_value(b"sample" + identity))
-        return b"".join(keys)
+            keys += self._hash_value(b"sample" + identity)
+        return bytes(keys)
 
     def _hash_value(self, value: bytes) -> bytes:
         return hashlib.blake2b(value, digest_size=KEY_BYTES - 1, key=self._salt).digest()
 
 
-def _select_row(batch: Any, index: int, row_count: int) -> Any:
-    def select_leaf(leaf: Any) -> Any:
-        has_rows = isinstance(leaf, torch.Tensor) and leaf.shape[:1] == (row_count,)
-        return leaf[index] if has_rows else None
+def _hash_rows(batch: Any, row_count: int) -> list[bytes]:
+    """Return no hash unless `batch` consists of dense tensors with `row_count` rows."""
+    leaves = [leaf for leaf in tree_leaves(batch) if leaf is not None]
+    with contextlib.suppress(TypeError, RuntimeError):
+        if all(isinstance(leaf, torch.Tensor) and leaf.shape[:1] == (row_count,) for leaf in leaves):
+            columns = [_split_rows(encode_tensor(leaf), row_count) for leaf in leaves]
+            return [hashlib.sha256(b"".join(parts)).digest() for parts in zip(*columns, strict=True)]
+    return []
 
-    return tree_map(select_leaf, batch)
+
+def _split_rows(content: bytes | memoryview, row_count: int) -> list[bytes]:
+    size = len(content) // row_count
+    return [bytes(content[row * size : (row + 1) * size]) for row in range(row_count)]

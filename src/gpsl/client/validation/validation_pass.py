@@ -94,7 +94,7 @@ class ValidationPass:
             had_samples=not total_rows and self._splits.has_listed_validation_samples(request.split_context),
             skipped_count=len(skipped_rows),
             skip_reason=skip_reason,
-            sample_keys=b"".join(key_parts),
+            sample_keys=b"".join(key_parts) if all(key_parts) else b"",
         )
 
     @functools.cached_property

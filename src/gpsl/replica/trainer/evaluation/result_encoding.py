@@ -22,7 +22,10 @@ def encode_sample_results(rows: ValidationRows, pooled: PooledMetrics, clients: 
         if len(stored.sample_keys) == KEY_BYTES * sum(len(batch.labels) for batch in stored.batches)
     }
     if not keys:
-        raise TaskError("no client has a validation sample whose results its policy allows to be stored")
+        raise TaskError(
+            "no client has sent sample keys. One sends them if its policy allows row storage, and its "
+            "samples have ids or consist of dense tensors"
+        )
     batches = [batch for client in keys for batch in rows.clients[client].batches]
     tensors = [x for batch in batches for x in (*batch.outputs.leaves, batch.labels) if x is not None]
     sample_count = sum(len(batch.labels) for batch in batches)
