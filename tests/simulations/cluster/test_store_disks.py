@@ -5,6 +5,7 @@ from dataclasses import replace
 import pytest
 
 from gpsl.protocol import operator_messages as api
+from gpsl.replica.coordinator.membership import departures
 from gpsl.replica.coordinator.prefetch import disk_monitor
 from tests.simulations.cluster.row_store import build_store_scenario, use_small_frozen_store
 from tests.simulations.cluster.simulation import run_scenario
@@ -22,6 +23,12 @@ from tests.simulations.cluster.unreadable_samples import NoFaultInjector
 STALL_S = 3 * TIMEOUT_S
 ROW_BYTES = 64
 """An upper bound."""
+
+
+@pytest.fixture
+def disable_drop_guard(monkeypatch):
+    """It would hide the timeouts of several clients."""
+    monkeypatch.setattr(departures, "check_departures", lambda *_: None)
 
 
 def stall_disk(replica):
@@ -53,6 +60,7 @@ def run_with_initial_fault(inject_fault):
     assert_complete_run(simulation)
 
 
+@pytest.mark.usefixtures("disable_drop_guard")
 def test_stalled_disk_of_the_leader_times_out_no_client():
     def stall_writes(_, leader):
         store = leader.coordinator.store
@@ -63,6 +71,7 @@ def test_stalled_disk_of_the_leader_times_out_no_client():
     run_with_initial_fault(stall_writes)
 
 
+@pytest.mark.usefixtures("disable_drop_guard")
 def test_stalled_disk_of_the_backup_times_out_no_offline_client():
     def lose_files(simulation):
         stop_all_clients(simulation)
