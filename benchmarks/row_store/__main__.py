@@ -5,8 +5,9 @@
 
 It prints one JSON line. Compare its `weights_digest` with that of a run with other store settings.
 
-With `--lose-leader`, all clients stop for good once the backup has every remaining row of the run. The leader
-is then killed, and its directory is deleted.
+With `--lose-leader`, one client delays the first step until the others have uploaded the epoch. After a
+quarter of the run, once the backup has every row, all clients stop for good. The leader is then killed, and
+its directory is deleted.
 
 For replicas on other machines, `--provision HOST,HOST,HOST` writes their bundles into `--output-dir`. Start
 `gpsl coordinator` there, and repeat the command with `--remote`, which runs the clients on this machine.

@@ -27,6 +27,8 @@ logger = logging.getLogger(__name__)
 STATUS_INTERVAL_S = 1.0
 PROBE_INTERVAL_S = 0.05
 PROBE_TIMEOUT_S = 2.0
+LOSS_FRACTION = 0.25
+"""Of the run's steps, after which the leader is lost."""
 FULL_FRACTION = 0.8
 """Of the store's peak size. Above it, the trainer or the run's end limits the uploads."""
 
@@ -40,7 +42,8 @@ class StoreSample(NamedTuple):
 
 async def measure_run(cluster, workload, loses_leader):
     operator, clients, started_at = cluster.operator, range(workload.population.client_count), time.time()
-    await cluster.act_on_clients("start", clients)
+    late_clients = clients[:1] if loses_leader else ()
+    await cluster.act_on_clients("start", clients[len(late_clients) :])
     await operator.call_leader(api.StartRun(os.urandom(16), build_run_settings(workload)), api.Done)
     commit_times, samples, loss = {}, [], None
     recording = asyncio.create_task(record_commit_times(operator, commit_times))
@@ -54,7 +57,15 @@ async def measure_run(cluster, workload, loses_leader):
             processes = await asyncio.to_thread(sample_processes, psutil.Process())
             samples.append(StoreSample(time.time(), step_count, prefetch, processes))
             log_sample(status, samples[-1])
-            if loses_leader and not loss and has_complete_copy(samples):
+            if (
+                late_clients
+                and prefetch.uploaded_client_count == len(clients) - 1
+                and not prefetch.uncopied_bytes
+            ):
+                await cluster.act_on_clients("start", late_clients)
+                late_clients = ()
+            is_due = loses_leader and step_count > LOSS_FRACTION * (status.run.total_steps or 0)
+            if is_due and not loss and has_complete_copy(samples):
                 await cluster.act_on_clients("kill", clients)
                 loss = status, await lose_leader(cluster, status)
     await recording
