@@ -143,8 +143,9 @@ class Prefetcher:
         for window in windows:  # A peer may have become a source, or ceased to be one.
             self._due_clients |= window.missing_clients
         for client in windows[0].missing_clients if windows else ():
-            if windows[0].stored_rows.has_rows_in_transit(client) and not self._uploads.has_open_requests(
-                client
+            rows = windows[0].stored_rows
+            if rows.has_rows_in_transit(client) and not self._uploads.owes_blocks(
+                client, rows.list_runs(client)
             ):
                 # The window waits for a peer or for a deletion, and not for the client.
                 self._leader.membership.timers.exclude_wait(client, now - self._tick_time)

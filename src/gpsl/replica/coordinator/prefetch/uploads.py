@@ -49,6 +49,7 @@ class OpenUpload(NamedTuple):
 class _Session:
     ahead_count: int = 0
     required_count: int = 0
+    transfers: set[Transfer] = dataclasses.field(default_factory=set)
     retry_time: float = 0.0
     has_failed_required_rows: bool = False
     """If so, the client gets no other requests until it has supplied one of them."""
@@ -76,10 +77,15 @@ class UploadScheduler:
     def begin_session(self, client: int) -> None:
         self._states.pop(client, None)
 
-    def has_open_requests(self, client: int) -> bool:
-        """Return whether `client` has a session that owes rows."""
-        session = self._states[client]
-        return client in self._sessions and session.required_count + session.ahead_count > 0
+    def owes_blocks(self, client: int, runs: Iterable[BlockRun]) -> bool:
+        """Return whether `client` has a session with an open request for one of these blocks."""
+        transfers = self._states[client].transfers if client in self._sessions else ()
+        return any(
+            transfer.stream is stream
+            and max(start, transfer.next_block) < min(stop, transfer.destination.stop)
+            for stream, start, stop in runs
+            for transfer in transfers
+        )
 
     def handle_transfer_event(self, event: TransferEvent) -> OpenUpload | None:
         """Return None for a transfer that this scheduler has not requested."""
@@ -88,6 +94,7 @@ class UploadScheduler:
         transfer, is_required, session = upload
         if transfer.has_ended:
             del self._uploads[event.transfer_id]
+            session.transfers.remove(transfer)
             session.required_count -= is_required
             session.ahead_count -= not is_required
         if has_failed := isinstance(event, local.TransferAborted):
@@ -199,6 +206,7 @@ class UploadScheduler:
         session, gateway = self._states[client], self._sessions.get_gateway(client)
         assert gateway is not None
         self._uploads[transfer.transfer_id] = OpenUpload(transfer, is_required, session)
+        session.transfers.add(transfer)
         session.required_count += is_required
         session.ahead_count += not is_required
         first_rank, burst = start * block_format.row_count, session.accepted_burst
