@@ -70,7 +70,8 @@ def delete_run(
     if run in run_list.queued_runs:
         print_lines(f"Removed run {label} from the queue.")
     else:
-        print_lines(f"Deleted the model states of run {label}. Its audit and its metrics remain.")
+        deleted = "model states and the Task package" if run.settings.package else "model states"
+        print_lines(f"Deleted the {deleted} of run {label}. Its audit and its metrics remain.")
 
 
 def _describe_run(run: "PastRun", phase: str | None) -> dict[str, object]:
