@@ -51,4 +51,5 @@ The second row gains because its records now count toward the size from which pr
 With the row store, every segment read all upload records of its epoch, and built arrays as long as the client's sample list. That is quadratic in
 the largest client. For 25.6 million samples at 3 clients, the audit took 144 CPU seconds. Now a segment without stored rows skips the upload
 files, and the others keep only the records that overlap their ranks: 45 CPU seconds (one run each, on a loaded host).
-Keeping freed memory in the heap, as the trainer does, gained nothing: the remaining system time is that of forking for each segment.
+Keeping freed memory in the heap, as the trainer does, gained nothing: the system time was that of forking for each of 31 small segments.
+Forking only for a segment of 2 million rows or more gave 19 CPU seconds, and 16 s instead of 88 s.

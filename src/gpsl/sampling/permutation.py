@@ -104,12 +104,20 @@ def _build_head_candidates(sample_count: int, seed: int, epoch: int, client: int
 
 def _build_permutation(length: int, key: str) -> Array:
     """Sort by 64-bit SHAKE-128 values. Unlike a Feistel network, this is uniform for tiny lengths too."""
-    values = _draw_sort_keys(length, key)
-    index_mask = np.uint64(2 ** int(length).bit_length() - 1)
-    words = np.sort(values & ~index_mask | np.arange(length, dtype=np.uint64))  # Much faster than `argsort`.
-    has_tie = ((words[1:] ^ words[:-1]) <= index_mask).any()
-    order: Array = np.argsort(values, kind="stable") if has_tie else words & index_mask
-    return order.astype(INDEX_DTYPE)
+    return _sort_indices(_draw_sort_keys(length, key))
+
+
+def _sort_indices(keys: Array) -> Array:
+    """Return the stable `argsort` of uint64 `keys`. Sorting each key's high bits with its index is faster."""
+    index_mask = np.uint64(2 ** len(keys).bit_length() - 1)
+    words = keys & ~index_mask
+    words |= np.arange(len(keys), dtype=np.uint64)
+    words.sort()
+    order = (words & index_mask).astype(INDEX_DTYPE)
+    if len(ties := np.flatnonzero((words[1:] ^ words[:-1]) <= index_mask)):
+        ties = np.union1d(ties, ties + 1)
+        order[ties] = order[ties][np.argsort(keys[order[ties]], kind="stable")]
+    return order
 
 
 def _draw_sort_keys(length: int, key: str) -> Array:

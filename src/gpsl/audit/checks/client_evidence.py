@@ -74,8 +74,8 @@ class EvidenceCheck:
         """Yield in client order."""
         decoder = SampleDecoder(self.history, segment)
         uploads = UploadDecoder(self.history, segment) if segment.commits["is_stored"].any() else None
-        row_count = len(self.history.row_clients)
-        max_record_count = min(row_count, len(self.history.commits) * len(self.history.client_names))
+        row_count = len(segment.rows)  # Each segment forks its own processes, which must pay for that.
+        max_record_count = min(row_count, len(segment.windows) * len(self.history.client_names))
         results = map_jobs(
             lambda clients: [self._read_client(segment, decoder, uploads, client) for client in clients],
             divide_clients(segment.row_counts),
