@@ -25,11 +25,11 @@ def copy_over_link(limit, bytes_per_s, round_trip_s):
     return busy_s / (DURATION_S / 2), max_delay_s
 
 
-@pytest.mark.parametrize("mbit_s", [100, 1000, 10_000])
+@pytest.mark.parametrize(("mbit_s", "max_delay_s"), [(50, 0.2), (100, 0.11), (1000, 0.11), (10_000, 0.11)])
 @pytest.mark.parametrize("round_trip_s", [0.0005, 0.03])
-def test_copy_fills_the_link_but_not_its_queue(mbit_s, round_trip_s):
+def test_copy_fills_the_link_but_not_its_queue(mbit_s, max_delay_s, round_trip_s):
     utilization, delay_s = copy_over_link(TransitLimit(), mbit_s * 125_000, round_trip_s)
-    assert utilization > 0.95 and delay_s < 0.11
+    assert utilization > 0.95 and delay_s < max_delay_s
 
 
 def test_copy_yields_when_the_link_becomes_slower():
