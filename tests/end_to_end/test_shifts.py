@@ -2,6 +2,7 @@
 
 import pytest
 import torch
+from msgspec.structs import replace
 
 from gpsl.ledger import commands
 from gpsl.simulation.population import build_population
@@ -36,7 +37,9 @@ def test_three_shifts_drop_only_the_unreadable_samples(tmp_path_factory):
     unreadable_count = sum(len(population.draw_unreadable_indices(client)) for client in range(6))
     assert summary["dropped_samples"] == 3 * unreadable_count > 0 and summary["borrowed_samples"]
     torch.testing.assert_close(result.weights, expected.weights, rtol=0, atol=0)
-    evaluation = result.list_commands(commands.RecordEvaluation)[-1]
-    assert (
-        evaluation == expected.list_commands(commands.RecordEvaluation)[-1] and len(evaluation.clients) == 6
+    evaluation, expected_evaluation = (
+        r.list_commands(commands.RecordEvaluation)[-1] for r in (result, expected)
     )
+    assert len(evaluation.clients) == 6 and evaluation.samples_digest
+    # The per-sample keys are salted with the clients' private keys, which differ between two clusters.
+    assert replace(evaluation, samples_digest=expected_evaluation.samples_digest) == expected_evaluation
