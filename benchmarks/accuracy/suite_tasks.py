@@ -26,10 +26,14 @@ def hash_indices(source, indices, column_count):
 
 
 class GeneratedDataset(torch.utils.data.Dataset):
-    """`generate_samples(source, indices)` returns the collated inputs and labels."""
+    """`generate_samples(source, indices)` returns the collated inputs and labels. Source 0 is held out."""
+
+    has_fixed_order = True
+    stores_samples = False
 
     def __init__(self, generate_samples, source, sample_count):
         self._generate_samples, self._source, self._sample_count = generate_samples, source, sample_count
+        self.is_held_out = source == 0
 
     def __len__(self):
         return self._sample_count
