@@ -26,14 +26,13 @@ def hash_indices(source, indices, column_count):
 
 
 class GeneratedDataset(torch.utils.data.Dataset):
-    """`generate_samples(source, indices)` returns the collated inputs and labels. Source 0 is held out."""
+    """`generate_samples(source, indices)` returns the collated inputs and labels."""
 
     has_fixed_order = True
     stores_samples = False
 
     def __init__(self, generate_samples, source, sample_count):
         self._generate_samples, self._source, self._sample_count = generate_samples, source, sample_count
-        self.is_held_out = source == 0
 
     def __len__(self):
         return self._sample_count
@@ -56,9 +55,9 @@ class GeneratedTask(gpsl.Task):
         return GeneratedDataset(self.generate_samples, 1 + int(client.client_id), client.sample_count)
 
     def load_validation_dataset(self, client):
-        if client.client_id == "0":
-            return GeneratedDataset(self.generate_samples, 0, VALIDATION_SAMPLES)
-        return None
+        dataset = GeneratedDataset(self.generate_samples, 0, VALIDATION_SAMPLES * (client.client_id == "0"))
+        dataset.is_held_out = True  # Also if it is empty, or the client would hash all its training inputs.
+        return dataset
 
 
 class SyntheticSgdTask(SyntheticTask):
