@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from torch import nn
 
 from gpsl.cli.plan_report import format_duration, format_forecast
+from gpsl.errors import TaskError
 from gpsl.planning import costs, timing
 from gpsl.planning.plan import WAITING, PlanRequest, build_plan
 from gpsl.replica.trainer.engine import TrainingEngine
@@ -232,6 +233,43 @@ def test_calibration_measures_the_cpu_time_of_the_clients(tmp_path):
     assert (request_s + 32 * sample_s) / 32 == pytest.approx(2 * SAMPLE_CPU_S, rel=0.3)
     assert plan["costs"]["client_forward_s"] > 1.9 * SAMPLE_CPU_S
     assert plan["simulation_s"] > 2 * sample_count * SAMPLE_CPU_S
+
+
+class FrozenBusyTask(BusyTask):
+    def build_client_model(self):
+        return super().build_client_model().requires_grad_(False)
+
+
+@pytest.mark.slow
+def test_calibration_of_a_frozen_half_counts_only_the_trained_rows(tmp_path):
+    """The run is a tenth of the epoch, which a client could upload ahead."""
+    options = "--set", f"training.task={__name__}:FrozenBusyTask", "--set", "training.max_steps=80"
+    options += "--set", "training.client_chunk_size=8", "--iterations", "0", "--json"
+    plan = json.loads(run_gpsl("plan", write_workload(tmp_path, "", 6400), *options).stdout)
+    assert plan["machine"]["hosts"][1] == pytest.approx(2 * SAMPLE_CPU_S, rel=0.4)
+    assert plan["simulation_s"] > plan["machine"]["startup_s"] + 640 * SAMPLE_CPU_S
+
+
+class BatchNormTask(SyntheticTask):
+    def build_client_model(self):
+        return nn.Sequential(super().build_client_model(), nn.BatchNorm1d(32))
+
+
+class UnseededTask(SyntheticTask):
+    def compute_loss(self, outputs, labels):
+        return super().compute_loss(outputs, labels) * random.SystemRandom().uniform(1, 2)
+
+
+@pytest.mark.parametrize(
+    ("task", "message"), [("BatchNormTask", "(?i)batch"), ("UnseededTask", "after a restore")]
+)
+def test_separate_check_refuses_what_a_client_or_the_trainer_would(task, message):
+    with pytest.raises(TaskError, match=message):
+        costs.check_task(build_request(f"{__name__}:{task}"))
+
+
+def test_plan_without_checks_leaves_them_to_the_separate_check():
+    assert build_plan(replace(build_request(f"{__name__}:UnseededTask"), checks_task=False)).train_s > 0
 
 
 @pytest.mark.slow

@@ -19,7 +19,7 @@ SHIFTS = [
 ]
 
 
-def estimate_time(windows, off_periods=(), store_rows=10_240, **costs):
+def estimate_time(windows, off_periods=(), store_rows=10_240, timeout_s=300, replicas=3, **costs):
     """The run has 1,024 steps of 10 rows, from 40 equal clients on links of 1 MB/s."""
     document = {
         "training": {
@@ -27,7 +27,7 @@ def estimate_time(windows, off_periods=(), store_rows=10_240, **costs):
             "max_in_flight_bytes": 1,
             "max_prefetch_bytes": store_rows * ROW_BYTES,
         },
-        "cluster": {"departure_timeout_s": 300},
+        "cluster": {"departure_timeout_s": timeout_s, "replicas": replicas},
         "population": {"sample_counts": [256] * 40},
         "network": {"bandwidth_mbit_s": 8},
         "off_periods": off_periods,
@@ -94,3 +94,34 @@ def test_long_off_period_drops_samples_unless_the_guard_waits(
 def test_client_that_is_never_online_is_named():
     with pytest.raises(ConfigurationError, match="client 3 off forever"):
         estimate_time(FROZEN * 1024, [table | {"clients": [3]} for table in SHIFTS])
+
+
+def test_client_that_stops_misses_the_slices_that_the_leader_has_not_taken_yet():
+    """The leader takes all rows in 1,024 s, so half of them lack client 0 until it is back."""
+    outage = [{"clients": [0], "start_s": 512, "duration_s": 2000}]
+    actual = estimate_time(
+        FROZEN * 1024,
+        outage,
+        step_s=0.1,
+        activation_bytes=1,
+        leader_s_per_byte=0.1,
+        timeout_s=9999,
+        replicas=1,
+    )
+    assert actual.train_s == pytest.approx(2512 + 102.4 / 2, rel=0.01)
+
+
+@pytest.mark.parametrize(("startup_s", "expected_s"), [(1, 1 + 102.4), (7, 506 + 102.4)])
+def test_client_that_stops_during_the_startup_delays_the_run(startup_s, expected_s):
+    outage = [{"clients": [0], "start_s": 6, "duration_s": 500}]
+    actual = estimate_time(FROZEN * 1024, outage, step_s=0.1, startup_s=startup_s, timeout_s=9999)
+    assert actual.train_s == pytest.approx(expected_s, rel=0.01)
+
+
+def test_first_epoch_waits_for_an_inventory_from_each_shift():
+    shifts = [
+        {"clients": [0], "duration_s": 100},
+        {"clients": [1], "start_s": 1, "duration_s": 199},
+    ]
+    actual = estimate_time(TRAINED * 1024, shifts, step_s=1, startup_s=5)
+    assert (actual.startup_s, actual.train_s) == pytest.approx((204, 204 + 1024))

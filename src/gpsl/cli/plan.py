@@ -70,7 +70,9 @@ def run_plan(
     from msgspec.structs import asdict, replace
 
     from gpsl.cli.plan_report import format_forecast, format_privacy
-    from gpsl.planning.plan import PlanRequest, build_plan, measure_cuts
+    from gpsl.errors import GpslError
+    from gpsl.planning.costs import CostRequest, check_task
+    from gpsl.planning.plan import BACKGROUND_THREADS, PlanRequest, build_plan, measure_cuts
     from gpsl.planning.workers import WorkerPool
     from gpsl.processes import count_usable_cores
     from gpsl.schedule.threads import MIN_OPERATIONS_BY_THREAD_COUNT
@@ -80,16 +82,29 @@ def run_plan(
         not (skips_calibration or clients or population) and step_s is None and sys.platform == "linux"
     )
     request = PlanRequest(workload, directories, device, leader_mbit_s, step_s, names, iterations, calibrates)
-    has_idle_core = count_usable_cores() > (
-        workload.training.trainer_threads or max(MIN_OPERATIONS_BY_THREAD_COUNT)
-    )
-    with WorkerPool(2) as pool:
-        cuts = pool.submit_call(measure_cuts, request) if iterations and has_idle_core else None
-        plan = pool.submit_call(
-            build_plan, replace(request, reconstruction_iterations=0) if cuts else request
-        ).result()
+    thread_count = workload.training.trainer_threads or max(MIN_OPERATIONS_BY_THREAD_COUNT)
+    has_idle_cores = count_usable_cores() >= thread_count + 2 * BACKGROUND_THREADS
+    with WorkerPool(3) as pool:
+        checks = cuts = None
+        if has_idle_cores:  # The checks and the reconstructions take longer than the forecast.
+            training = replace(workload.training, trainer_threads=min(thread_count, BACKGROUND_THREADS))
+            checked = CostRequest(replace(workload, training=training), directories, device, 1.0, 0.0)
+            checks, request = pool.submit_call(check_task, checked), replace(request, checks_task=False)
+            cuts = pool.submit_call(measure_cuts, request) if iterations else None
+        forecast_request = replace(request, reconstruction_iterations=0) if cuts else request
+        try:
+            plan = pool.submit_call(build_plan, forecast_request).result()
+        except GpslError:
+            if checks is None:
+                raise
+            checks.result()  # Its error names the cause. Otherwise, the model needs what the checks find out.
+            plan, cuts = pool.submit_call(build_plan, replace(request, checks_task=True)).result(), None
+        if checks and checks.done():
+            checks.result()
         if not as_json:
             print_lines(*format_forecast(plan, workload), "")
+        if checks:
+            checks.result()
         if cuts:
             plan = replace(plan, **asdict(cuts.result()))
     picture_path = (

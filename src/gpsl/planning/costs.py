@@ -37,8 +37,8 @@ from gpsl.simulation.workload_files import build_run_settings
 from gpsl.transport.compression import measure_compressed_bytes
 from gpsl.working_directory import RestoringDirectory
 
-MEASUREMENT_S = 1.0
-MAX_MEASUREMENT_S = 2.0
+MEASUREMENT_S = 0.4
+MAX_MEASUREMENT_S = 1.0
 MIN_CALL_COUNT = 5
 MAX_WINDOW_STEPS = 256
 MAX_WINDOW_BYTES = 2**30
@@ -80,10 +80,23 @@ class _Batch(NamedTuple):
     weight_gradient: memoryview
 
 
-def open_dataset(request: CostRequest, epoch: int = 0) -> tuple[ClientEngine, SampleLoader]:
+class _FirstStep(NamedTuple):
+    trainer: LocalTrainer
+    pipeline: PipelineSettings
+    sizes: TensorSizes
+    batch: _Batch
+    distinct_row_count: int
+    forward_s: float
+    backward_s: float
+
+
+def open_dataset(
+    request: CostRequest, epoch: int = 0, checks_task: bool = True
+) -> tuple[ClientEngine, SampleLoader]:
     """Load the dataset of the largest client that has readable samples."""
     workload = request.workload
     engine = ClientEngine(build_run_settings(workload), select_device(request.device))
+    engine.is_model_checked = not checks_task
     sample_counts = build_population(workload.population, workload.training.seed).sample_counts
     directories = list(map(Path, request.data_directories))
     contexts = list_client_contexts(sample_counts, directories)
@@ -100,61 +113,89 @@ def measure_task(request: CostRequest) -> Measurement:
     return measure_costs(request, *open_dataset(request))
 
 
-def measure_costs(request: CostRequest, engine: ClientEngine, loader: SampleLoader) -> Measurement:
+def check_task(request: CostRequest) -> bool:
+    """Raise the error with which a client or the trainer would refuse the Task, or else return True."""
+    engine, loader = open_dataset(request)
+    with contextlib.suppress(TaskError):  # The Task may need its own batch size.
+        if reduced_size := _choose_reduced_size(request, engine, loader):
+            return bool(_train_first_step(request, engine, loader, reduced_size, checks_task=True))
+    return bool(_train_first_step(request, engine, loader, engine.training.batch_size, checks_task=True))
+
+
+def measure_costs(
+    request: CostRequest, engine: ClientEngine, loader: SampleLoader, checks_task: bool = True
+) -> Measurement:
     """On a CPU, a step of seconds is timed on a part of the batch and scaled."""
-    assert loader.layout
-    batch_size, value_count = engine.training.batch_size, math.prod(loader.layout.activation.shape)
-    reduced_size = max(MIN_REDUCED_BATCH_SIZE, REDUCED_BATCH_VALUES // max(1, value_count))
-    reduced_size -= reduced_size % MIN_REDUCED_BATCH_SIZE  # Threads divide the rows evenly.
-    if request.step_s is None:
-        reduced_size *= 2  # This halves the error from the step's fixed cost.
-    if engine.device.type == "cpu" and 2 * reduced_size < batch_size:
+    batch_size = engine.training.batch_size
+    if reduced_size := _choose_reduced_size(request, engine, loader):
         with contextlib.suppress(TaskError):  # The Task may need its own batch size.
-            measurement = _measure_batch(request, engine, loader, reduced_size)
+            measurement = _measure_batch(request, engine, loader, reduced_size, checks_task)
             fixed_s = measurement.costs.snapshot_s * batch_size / reduced_size
             min_step_s = max(MIN_SCALED_STEP_S, MIN_STEP_TO_SNAPSHOT_RATIO * fixed_s)
             if request.step_s is not None or measurement.local_step_s > min_step_s:
                 return measurement
-    return _measure_batch(request, engine, loader, batch_size)
+    return _measure_batch(request, engine, loader, batch_size, checks_task)
 
 
-def _measure_batch(
-    request: CostRequest, engine: ClientEngine, loader: SampleLoader, batch_size: int
-) -> Measurement:
-    """Train with `batch_size`, and scale the step's time to the workload's batch size."""
+def _choose_reduced_size(request: CostRequest, engine: ClientEngine, loader: SampleLoader) -> int | None:
+    """Return the part of the batch to try first, or None if the whole batch is small enough."""
+    assert loader.layout
+    value_count = math.prod(loader.layout.activation.shape)
+    size = max(MIN_REDUCED_BATCH_SIZE, REDUCED_BATCH_VALUES // max(1, value_count))
+    size -= size % MIN_REDUCED_BATCH_SIZE  # Threads divide the rows evenly.
+    if request.step_s is None:
+        size *= 2  # This halves the error from the step's fixed cost.
+    return size if engine.device.type == "cpu" and 2 * size < engine.training.batch_size else None
+
+
+def _train_first_step(
+    request: CostRequest, engine: ClientEngine, loader: SampleLoader, batch_size: int, checks_task: bool
+) -> _FirstStep:
+    """Measure the client, and take the step that also allocates the optimizer's state."""
     settings = build_run_settings(request.workload)
     settings = replace(settings, training=replace(settings.training, batch_size=batch_size))
     assert loader.layout
     layout = loader.layout
-    trainer = LocalTrainer(settings, PipelineSettings(), TOTAL_STEPS, layout, engine.device)
+    trainer = LocalTrainer(settings, None, TOTAL_STEPS, layout, engine.device, checks_task)
+    sizes = trainer.prepared.get_tensor_sizes(layout)
+    thread_count = choose_trainer_threads(engine.training.batch_size, sizes)
+    pipeline = PipelineSettings(automatic_trainer_threads=thread_count)
+    trainer.begin_run(pipeline, TOTAL_STEPS)
     torch.set_num_threads(settings.training.client_threads)
     with convert_task_errors("running the client model"):
-        distinct_rows = select_probe_rows(loader, min(settings.training.batch_size, loader.chunk_size))
+        distinct_rows = select_probe_rows(loader, min(batch_size, loader.chunk_size))
         batch, forward_s, backward_s = _measure_client(
             engine, loader, distinct_rows, layout, trainer.initialized.weights.content, batch_size
         )
-    sizes, full_size = trainer.prepared.get_tensor_sizes(layout), engine.training.batch_size
-    pipeline = PipelineSettings(automatic_trainer_threads=choose_trainer_threads(full_size, sizes))
-    trainer.begin_run(pipeline, TOTAL_STEPS)
-    trainer.train_window(*batch, 1)  # The first step also allocates the optimizer's state.
+    torch.set_num_threads(pipeline.get_trainer_threads(settings.training))
+    trainer.train_window(*batch, 1)
+    return _FirstStep(trainer, pipeline, sizes, batch, len(distinct_rows), forward_s, backward_s)
+
+
+def _measure_batch(
+    request: CostRequest, engine: ClientEngine, loader: SampleLoader, batch_size: int, checks_task: bool
+) -> Measurement:
+    """Train with `batch_size`, and scale the step's time to the workload's batch size."""
+    first_step = _train_first_step(request, engine, loader, batch_size, checks_task)
+    trainer, pipeline, sizes, batch, row_count, forward_s, backward_s = first_step
+    training, full_size = engine.training, engine.training.batch_size
     exact = _measure_windows(trainer, batch, 1)
     exact_state_bytes = trainer.state_bytes
     step_limit = min(
         MAX_WINDOW_STEPS, MAX_WINDOW_BYTES // len(batch.activations), MEASUREMENT_S / exact.step_s
     )
-    client_update = settings.training.client_update or "integrated"
+    client_update = training.client_update or "integrated"
     trainer.begin_run(
         replace(pipeline, window_steps=MAX_WINDOW_STEPS, client_update=client_update), TOTAL_STEPS
     )
     trainer.train_window(*batch, 1)
-    stale = _measure_windows(trainer, batch, max(2, int(step_limit)))
+    stale = _measure_windows(trainer, batch, max(1, int(step_limit)))
     step_s = stale.step_s * full_size / batch_size
     network = request.workload.network
     count_bytes = measure_compressed_bytes if network.bandwidth_mbit_s or network.uplinks_mbit_s else len
 
     def count_row_bytes(*batches: bytes) -> int:
-        """The rows after the distinct ones repeat them, and would compress too well."""
-        row_count = len(distinct_rows)
+        """The rows after the first `row_count` repeat them, and would compress too well."""
         payload = b"".join(rows[: len(rows) // batch_size * row_count] for rows in batches)
         return count_bytes(payload) // row_count
 
@@ -179,7 +220,7 @@ def _measure_batch(
         stale_state_bytes=trainer.state_bytes - exact_state_bytes,
         state_prefix_bytes=trainer.state_prefix_bytes,
     )
-    thread_count = pipeline.get_trainer_threads(settings.training)
+    thread_count = pipeline.get_trainer_threads(training)
     return Measurement(costs, sizes, step_s, trainer.prepared.has_validation, thread_count)
 
 

@@ -4,6 +4,7 @@ Each decoder is fitted to pairs of `activations` and `inputs`, and returns its e
 are the activations of other samples. journal/decisions/reconstruction-decoder.md compares the alternatives.
 """
 
+import contextlib
 import math
 from collections.abc import Callable
 
@@ -12,6 +13,7 @@ from torch import Tensor, nn
 from torch.nn import functional
 
 from gpsl.model.precision import has_native_bfloat16
+from gpsl.replica.trainer.cpu.wait_policy import WaitPolicy, apply_wait_policy
 
 DEFAULT_PENALTY = 1e-4
 MAX_PATCH_FIT_VALUES = 2**23
@@ -134,7 +136,8 @@ def _run_network(activations: Tensor, patches: Tensor, queries: Tensor, step_cou
     dtype = torch.bfloat16 if has_native_bfloat16() else torch.float32
     activations = activations.to(dtype, memory_format=torch.channels_last)
     patches = patches.contiguous(memory_format=torch.channels_last)
-    for _ in range(step_count):
+
+    def run_step() -> None:
         rows = torch.randint(len(patches), (NETWORK_BATCH_SIZE,))
         top, left = (
             int(torch.randint(slack + 1, ())) for slack in (height - crop_height, width - crop_width)
@@ -151,6 +154,11 @@ def _run_network(activations: Tensor, patches: Tensor, queries: Tensor, step_cou
         functional.l1_loss(outputs.float(), expected).backward()
         optimizer.step()
         scheduler.step()
+
+    wait_policy = WaitPolicy()  # On a busy machine, several threads would otherwise be slower than one.
+    for _ in range(step_count):
+        with apply_wait_policy(wait_policy) if torch.get_num_threads() > 1 else contextlib.nullcontext():
+            run_step()
     return torch.addcmul(mean, network.eval()(queries).detach(), deviation)
 
 

@@ -1,9 +1,11 @@
 """`gpsl plan`: a run's expected time, traffic and memory, from a few measured steps of its Task."""
 
 import contextlib
+import dataclasses
 import functools
 import math
 import statistics
+import time
 from pathlib import Path
 from typing import NamedTuple
 
@@ -18,7 +20,7 @@ from gpsl.client.passes.inputs import iterate_tensors
 from gpsl.errors import ConfigurationError
 from gpsl.model.loading import build_client_model, build_server_model, convert_task_errors
 from gpsl.model.tensors import WeightsCodec
-from gpsl.planning.calibration import measure_machine
+from gpsl.planning.calibration import measure_machine, measure_prefetch
 from gpsl.planning.costs import CostRequest, Measurement, measure_costs, open_dataset
 from gpsl.planning.cuts import Cut, list_cuts
 from gpsl.planning.exposure import Exposure, count_equations
@@ -42,6 +44,8 @@ from gpsl.simulation.cluster import LaunchOptions
 from gpsl.simulation.population import build_population
 from gpsl.simulation.workload import Workload
 
+BACKGROUND_THREADS = 4
+"""The threads of the checks and of the reconstructions, if they run beside the forecast."""
 PROBE_SAMPLE_COUNT = 16
 RECONSTRUCTION_VALUES = 2**21
 RECONSTRUCTION_SAMPLE_LIMITS = 48, 1024
@@ -56,6 +60,8 @@ class PlanRequest(CostRequest, frozen=True):
     client_names: list[str]
     reconstruction_iterations: int
     calibrates: bool
+    checks_task: bool = True
+    """False skips the checks of a client and of the trainer, which `check_task` then runs."""
 
 
 class Forecast(msgspec.Struct, frozen=True):
@@ -115,8 +121,11 @@ class _Schedule(NamedTuple):
 def build_plan(request: PlanRequest) -> Plan:
     workload, training, length = request.workload, request.workload.training, request.workload.length
     sample_counts = build_population(workload.population, training.seed).sample_counts
-    engine, loader = open_dataset(request)
-    measurement = measure_costs(request, engine, loader)
+    started_at = time.monotonic()
+    engine, loader = open_dataset(request, checks_task=request.checks_task)
+    startup_s = time.monotonic() - started_at
+    measurement = measure_costs(request, engine, loader, request.checks_task)
+    measurement = replace(measurement, costs=dataclasses.replace(measurement.costs, startup_s=startup_s))
     costs, sizes = measurement.costs, measurement.sizes
     trains_client = sizes.client_gradient_bytes > 0
     (schedule, windows), best_schedule = _forecast_schedules(workload, engine, sizes)
@@ -187,7 +196,9 @@ def build_plan(request: PlanRequest) -> Plan:
         recipes=[*recipes, frozen_recipe],
         prefetch_bound_s=prefetch_bound_s,
         total_steps=length.total_steps,
-        epoch_s=timing.train_s * length.pool_size / (length.total_steps * length.batch_size),
+        epoch_s=(timing.train_s - timing.startup_s)
+        * length.pool_size
+        / (length.total_steps * length.batch_size),
         has_exact_schedule=is_exact,
         exact_train_s=exact_timing.train_s,
         drop_guard_s=timing.drop_guard_s,
@@ -213,8 +224,12 @@ def build_plan(request: PlanRequest) -> Plan:
 
 
 def measure_cuts(request: PlanRequest) -> CutResults:
-    """The slowest part of `build_plan`, for a process of its own."""
-    return _measure_cuts(open_dataset(request)[1], request.reconstruction_iterations)
+    """The slowest part of `build_plan`, for a process of its own that has `BACKGROUND_THREADS` cores."""
+    return _measure_cuts(
+        open_dataset(request, checks_task=request.checks_task)[1],
+        request.reconstruction_iterations,
+        BACKGROUND_THREADS,
+    )
 
 
 def _build_frozen_recipe(
@@ -309,8 +324,9 @@ def _calibrate_machine(
         MAX_CALIBRATION_WINDOW_S / (costs.step_s or MAX_CALIBRATION_WINDOW_S),
     )
     window_steps = min(max(window.step_count for window in windows), max(2, int(limit)))
+    measure = measure_machine if measurement.sizes.client_gradient_bytes else measure_prefetch
     options = LaunchOptions(list(map(Path, request.data_directories)) or None, request.device)
-    return measure_machine(request.workload, options, window_steps, costs)
+    return measure(request.workload, options, window_steps, costs)
 
 
 def count_input_values(sample: torch.Tensor) -> int:
@@ -361,17 +377,20 @@ def _has_varying_activations(request: PlanRequest, loader: SampleLoader) -> bool
     return any(
         compute_activations(loader, index) != expected for index in range(1, VARIATION_PASS_COUNT)
     ) or (
-        engine.training.epochs > 1 and compute_activations(open_dataset(request, epoch=1)[1], 0) != expected
+        engine.training.epochs > 1
+        and compute_activations(open_dataset(request, 1, request.checks_task)[1], 0) != expected
     )
 
 
-def _measure_cuts(loader: SampleLoader, iteration_count: int) -> CutResults:
+def _measure_cuts(loader: SampleLoader, iteration_count: int, thread_count: int = 1) -> CutResults:
     task, training, cpu = loader.engine.task, loader.engine.training, torch.device("cpu")
     min_count, max_count = RECONSTRUCTION_SAMPLE_LIMITS
-    torch.set_num_threads(1)  # More threads change the rounding, and are far slower on busy cores.
+    torch.set_num_threads(1)
     with convert_task_errors("reconstructing the inputs, which --iterations 0 skips"):
         sample = loader.load_rows(select_probe_rows(loader, 1), "probe")[0]
         count = RECONSTRUCTION_VALUES // max(1, sum(tensor.numel() for tensor in iterate_tensors(sample)))
+        if count <= min_count:  # Only large samples gain. The rounding changes, so the load must not decide.
+            torch.set_num_threads(thread_count)
         rows = select_probe_rows(loader, min(max(count, min_count), max_count) if iteration_count else 2)
         inputs = loader.load_rows(rows, "probe")[0]
         halves = build_client_model(task, training.seed, cpu), build_server_model(task, training.seed, cpu)

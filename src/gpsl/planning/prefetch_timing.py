@@ -4,10 +4,12 @@ The rows are divided into equal slices, of which each client holds its share. A 
 slice while it is online, once the store has room for that slice. The trainer takes the slices in order.
 """
 
+import dataclasses
 import math
 from collections.abc import Sequence
 
 import numpy as np
+from msgspec.structs import replace
 
 from gpsl.planning.blocked_periods import BlockedPeriods, disable_stalls
 from gpsl.planning.client_timing import Floats
@@ -19,6 +21,8 @@ from gpsl.simulation.population import build_population
 from gpsl.simulation.stalls import LinkProfile, build_link_profiles
 from gpsl.simulation.workload import Workload
 
+MIN_WORK_S = 1e-9
+"""Work without any duration would not wait for an absent client."""
 MIN_SLICE_COUNT = 256
 SLICES_PER_LEAD = 16
 MAX_SIMULATED_SLICES = 8192
@@ -29,14 +33,32 @@ MAX_SIMULATED_S = 14 * 86_400
 def estimate_run(
     workload: Workload, windows: Sequence[WindowPlan], costs: Costs, machine: SharedMachine | None = None
 ) -> Timing:
-    """Like `estimate_timing`, with prefetch for the windows after the last backward phase."""
+    """Like `estimate_timing`, from the run's start, and with prefetch after the last backward phase.
+
+    As in a simulation, the off periods count from the run's start, and the stalls from the first request.
+    """
     stop = next((index + 1 for index in reversed(range(len(windows))) if windows[index].trains_client), 0)
+    startup_s = machine.startup_s if machine else costs.startup_s
+    if workload.off_periods and (stop or not workload.training.max_prefetch_bytes):
+        startup_s = _estimate_inventory_s(workload, startup_s)
+    off_periods = tuple(replace(table, start_s=table.start_s - startup_s) for table in workload.off_periods)
+    workload = replace(workload, off_periods=off_periods)
     if stop == 0:
-        return _Prefetch(workload, windows, costs, machine).run_slices(0.0)
-    timing = estimate_timing(workload, windows[:stop], costs, machine)
-    if stop == len(windows):
-        return timing
-    return timing.add_timing(_Prefetch(workload, windows[stop:], costs, machine).run_slices(timing.train_s))
+        timing = _Prefetch(workload, windows, costs, machine).run_slices(0.0)
+    else:
+        timing = estimate_timing(workload, windows[:stop], costs, machine)
+    if 0 < stop < len(windows):
+        prefetch = _Prefetch(workload, windows[stop:], costs, machine)
+        timing = timing.add_timing(prefetch.run_slices(timing.train_s))
+    return dataclasses.replace(timing, train_s=startup_s + timing.train_s, startup_s=startup_s)
+
+
+def _estimate_inventory_s(workload: Workload, startup_s: float) -> float:
+    """Return when every client has been online for `startup_s`. The first epoch opens only then."""
+    population = build_population(workload.population, workload.training.seed)
+    links = build_link_profiles(replace(workload, stalls=()), population)
+    work_s = np.full(len(links), max(startup_s, MIN_WORK_S))
+    return float(_OnlineClock(links).finish_work(np.zeros(len(links)), work_s).max())
 
 
 class _OnlineClock:
@@ -73,7 +95,7 @@ class _Prefetch:
         open_count = min(MAX_OPEN_WINDOWS, 1 + max(window.delay_windows for window in windows))
         open_bytes = MAX_OPEN_WINDOWS * (window_rows * costs.stored_row_bytes + costs.state_bytes)
         memory_bytes = max(0, training.max_in_flight_bytes - open_bytes - costs.state_bytes)
-        capacity_rows = (training.max_prefetch_bytes + memory_bytes) / max(1, costs.stored_row_bytes)
+        capacity_rows = max(training.max_prefetch_bytes, memory_bytes) / max(1, costs.stored_row_bytes)
         self._lead_rows = min(row_count, max(capacity_rows, open_count * window_rows))
 
         links, client_rows = build_link_profiles(workload, self._population), self._shares * row_count
@@ -82,7 +104,7 @@ class _Prefetch:
         self._download_bytes = np.where(client_rows > 0, float(costs.weight_bytes), 0.0)
         uplink_s = self._upload_bytes / [link.bytes_per_s or math.inf for link in links]
         computation_s = client_rows * costs.client_forward_s
-        self._client_s = np.maximum(np.maximum(uplink_s, computation_s), 1e-9 * client_rows)
+        self._client_s = np.maximum(np.maximum(uplink_s, computation_s), MIN_WORK_S * client_rows)
 
         follower_count, state_bytes = workload.cluster.replicas - 1, len(windows) * costs.state_bytes
         copied_bytes = (
@@ -107,8 +129,13 @@ class _Prefetch:
             replicas_s = sum(
                 c.get_total_s(len(windows), row_count) for c in (machine.trainer, machine.replication)
             )
-            self._ingest_s = max(hosts_s / machine.host_count, gateways_s / machine.gateway_count)
-            self._training_s = max(self._training_s, (hosts_s + gateways_s + replicas_s) / machine.core_count)
+            self._ingest_s = max(
+                hosts_s / machine.host_count,
+                gateways_s / machine.gateway_count,
+                (hosts_s + gateways_s) / machine.core_count,
+            )
+            cores_s = (hosts_s + gateways_s + replicas_s) / machine.core_count
+            self._training_s = max(self._training_s, cores_s, machine.stored_row_s * row_count)
 
     def run_slices(self, start_s: float) -> Timing:
         workload, periods = self._workload, BlockedPeriods(self._workload)
@@ -125,6 +152,7 @@ class _Prefetch:
             requested_s, awaited_s = commits_s[max(0, index + 1 - lead_slices)], commits_s[-1]
             if awaited_s > start_s + MAX_SIMULATED_S and index > lead_slices and index % lead_slices == 0:
                 break
+            requested_s = max(requested_s, ingested_s)  # The leader takes the earlier slices first.
             uploaded_s = clock.finish_work(np.maximum(uploaded_s, requested_s), work_s)
             ready_s = np.where(returns_s > awaited_s, 0.0, uploaded_s + self._round_trips_s)
             is_late = np.minimum(ready_s, clock.resumed_at_s) > awaited_s + timeout_s
@@ -133,7 +161,7 @@ class _Prefetch:
                 if (removal_s := periods.find_removal_time(awaited_s, timeout_s, resume_s)) < resume_s:
                     ready_s[client], returns_s[client] = max(removal_s, awaited_s + timeout_s), resume_s
                     removals.append(Removal(self._shares[client], ready_s[client], resume_s))
-            ingested_s = max(ingested_s, requested_s) + self._ingest_s / slice_count
+            ingested_s = requested_s + self._ingest_s / slice_count
             commits_s.append(
                 max(awaited_s, ingested_s, float(ready_s.max())) + self._training_s / slice_count
             )

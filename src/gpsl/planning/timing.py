@@ -24,6 +24,9 @@ from gpsl.simulation.workload import Workload
 MAX_SIMULATED_WINDOWS = 2000
 MIN_SERIES_ROUNDS = 16
 """Of a longer run, each series of equal windows is shortened in proportion, and its time is scaled."""
+MAX_SIMULATED_STALLS = 50_000
+MIN_SIMULATED_WINDOWS = 200
+"""A shortened run is shortened further, down to this, while the trainer's time alone spans more stalls."""
 MIN_OUTAGE_MS = 30_000
 """A shortened run has too few stalls with this median duration or more, so those are added afterwards."""
 
@@ -32,6 +35,8 @@ MIN_OUTAGE_MS = 30_000
 class Costs:
     """Seconds and bytes. With the defaults, only round trips and stalls cost time."""
 
+    startup_s: float = 0.0
+    """The time that a client must be online before its first request, to load its dataset and report it."""
     step_s: float = 0.0
     """The trainer's time for one step."""
     window_s: float = 0.0
@@ -90,12 +95,16 @@ class SharedMachine:
     replication: LinearCost
     latency: LinearCost
     """What a window takes in an empty pipeline beyond its modelled phases, such as hashing its state."""
+    startup_s: float = 0.0
+    """From the start of a run to its first request, while all clients connect and report."""
+    stored_row_s: float = 0.0
+    """The time for each trained row of a frozen client half, if no client is absent."""
 
 
 @dataclass(frozen=True)
 class Timing:
     train_s: float
-    """The time from the first request to the last commit."""
+    """The time to the last commit, from the first request. `estimate_run` adds `startup_s`."""
     busy_s: dict[str, float]
     """The time for which each resource works. Each is a lower bound on `train_s`."""
     upload_bytes: Floats
@@ -104,6 +113,8 @@ class Timing:
     drop_guard_s: float
     """The part of `train_s` in which too many clients are absent for any to depart."""
     dropped_samples: float
+    startup_s: float = 0.0
+    """The part of `train_s` before the first request."""
 
     def add_timing(self, later: "Timing") -> "Timing":
         return Timing(
@@ -129,7 +140,7 @@ def estimate_timing(
         (WindowPlan(*key), sum(1 for _ in group))
         for key, group in itertools.groupby(windows, lambda plan: plan[:3])
     ]
-    fraction = MAX_SIMULATED_WINDOWS / sum(window_count for _, window_count in series)
+    fraction = _count_simulated_windows(workload, windows, costs) / len(windows)
     for plan, window_count in series:
         min_count = MIN_SERIES_ROUNDS * (plan.delay_windows + 1)
         simulated_count = min(window_count, max(round(fraction * window_count), min_count))
@@ -151,6 +162,15 @@ def estimate_timing(
         drop_guard_s=timing.drop_guard_s + blocked_s,
         dropped_samples=dropped_samples,
     )
+
+
+def _count_simulated_windows(workload: Workload, windows: list[WindowPlan], costs: Costs) -> float:
+    if len(windows) <= MAX_SIMULATED_WINDOWS:
+        return len(windows)
+    stalls_per_s = sum(1000 * table.fraction / table.median_ms for table in workload.stalls)
+    window_s = costs.step_s * sum(plan.step_count for plan in windows) / len(windows)
+    stall_count = workload.population.client_count * stalls_per_s * window_s
+    return min(MAX_SIMULATED_WINDOWS, max(MIN_SIMULATED_WINDOWS, MAX_SIMULATED_STALLS / max(1, stall_count)))
 
 
 def _has_staleness(plan: WindowPlan) -> bool:

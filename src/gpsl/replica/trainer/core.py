@@ -70,7 +70,7 @@ class Trainer:
         self._evaluator: Evaluator
         self._restore_request: messages.Restore
         self._last_weights: memoryview | None = None
-        self._is_task_checked = False
+        self.is_task_checked = False
         self._wait_policy = WaitPolicy()
 
     @property
@@ -161,7 +161,7 @@ class Trainer:
         return True
 
     def _prepare(self, request: messages.Prepare) -> None:
-        self._run_id, self._settings, self._is_task_checked = request.run_id, request.settings, False
+        self._run_id, self._settings, self.is_task_checked = request.run_id, request.settings, False
         self._engine = TrainingEngine(request.settings, self._device)
         self._evaluator = Evaluator(request.settings, self._engine.model, self._device)
         self._send(describe_model(self._engine.model, request.run_id))
@@ -184,7 +184,7 @@ class Trainer:
         plan = self._engine.plan
         check = TaskCheck(self._settings, plan.layout, plan.total_steps, self._device, activations, labels)
         error = yield from check.run_check(self._engine.model)
-        self._is_task_checked = error is None
+        self.is_task_checked = error is None
         self._restore_state(self._restore_request)
         return error
 
@@ -192,7 +192,7 @@ class Trainer:
         buffer = WindowBuffer(self._arena, request.span)
         activations, labels = buffer.activations.reshape(-1).data, buffer.labels.reshape(-1).data
         check_error = None
-        if request.completed_steps == 0 and not self._is_task_checked:
+        if request.completed_steps == 0 and not self.is_task_checked:
             check_error = yield from self._check_task(activations, labels)
         input_checksum = buffer.compute_input_checksum() if request.trains_client else b""
 

@@ -28,11 +28,13 @@ class LocalTrainer:
     def __init__(
         self,
         settings: RunSettings,
-        pipeline: PipelineSettings,
+        pipeline: PipelineSettings | None,
         total_steps: int,
         layout: Layout,
         device: torch.device,
+        checks_task: bool = True,
     ) -> None:
+        """Without `pipeline`, the caller must call `begin_run`."""
         self._batch_size = settings.training.batch_size
         self._layout = layout
         self._arena = Arena.create()
@@ -46,8 +48,10 @@ class LocalTrainer:
         """The activation gradients of the first window."""
         self._gradient_sum: tuple[memoryview, GradientFormat] | None = None
         self.prepared: messages.Prepared = self._send_request(messages.Prepare(b"", settings))
+        self._trainer.is_task_checked = not checks_task
         self.gradient_format = GradientFormat.from_layout(layout, self.prepared.gradient_sizes)
-        self.begin_run(pipeline, total_steps)
+        if pipeline:
+            self.begin_run(pipeline, total_steps)
 
     def begin_run(self, pipeline: PipelineSettings, total_steps: int) -> None:
         self._window = self._completed_steps = 0
