@@ -67,7 +67,7 @@ def test_runner_passes_its_workers_loads_to_the_reporter(monkeypatch):
     client._config.task_name = announcement.settings.training.task
     client._config.credentials.key_path.read_bytes.return_value = b"key"
     runner.ClientRunner.open_worker(client, announcement)
-    worker_class.call_args.args[-1](40)
+    worker_class.call_args.args[-2](40)
     client._resources.load_timer.add_load.assert_called_once_with(
         client._load_reporter, 40, client._timer.interval_s
     )
