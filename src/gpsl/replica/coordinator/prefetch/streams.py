@@ -36,8 +36,10 @@ class Stream:
     """The blocks that are not fetched from a peer's file, by that file's key."""
 
     def get_range(self, start: int, stop: int) -> BlockRange:
+        if self.has_disk_file and start < stop and self.on_disk.contains_interval(start, stop):
+            return BlockRange(self.file, start, stop, True, False)
         intervals = self.on_disk.list_intervals(start, stop) if self.has_disk_file else []
-        return BlockRange(self.file, start, stop, bool(intervals), intervals != [(start, stop)])
+        return BlockRange(self.file, start, stop, bool(intervals))
 
 
 def get_list_id(allocation: Allocation) -> bytes:

@@ -177,11 +177,19 @@ class UploadScheduler:
         """Yield each target that has an unreserved block, with its stream."""
         block_rows = self._store.block_format.row_count
         for _, group in itertools.groupby(targets, lambda target: target.allocation.epoch):
-            stream = None
-            for target in group:
-                stream = stream or self._store.open_stream(
-                    build_stream_key(client, target.allocation, weights.weights_id), target.allocation
-                )
+            *head_targets, last = group
+            stream = self._store.open_stream(
+                build_stream_key(client, last.allocation, weights.weights_id), last.allocation
+            )
+            if stream.reserved.contains_interval(stream.first_block, stream.block_count):
+                continue
+            if (
+                head_targets
+                and (last.start, last.stop) == (0, last.allocation.sample_count)
+                and stream.block_count <= self._count_max_blocks(self._compute_request_bytes(last))
+            ):
+                head_targets = []  # Each would cost a chunk, and divide the epoch's one request.
+            for target in (*head_targets, last):
                 first_block = max(target.start // block_rows, stream.first_block)
                 if stream.reserved.find_next_gap(first_block) * block_rows < target.stop:
                     yield target, stream
