@@ -189,3 +189,19 @@ def test_lookup_tells_an_uploaded_sample_from_a_trained_one(tmp_path):
     withdrawn = "withdrawn", 0, None
     assert list_states(49) == [("trained", 9, 20), withdrawn]
     assert list_states(40) == list_states(50) == [withdrawn, withdrawn]
+
+
+@pytest.mark.parametrize("is_continued", [False, True])
+def test_lookup_follows_an_epoch_that_has_another_sample_list_than_the_upload(tmp_path, is_continued):
+    """The client uploads nothing of the other list. Before a continuation, a step has used one sample."""
+    allocation, indices = upload_epoch(worker := start_uploader(tmp_path, ChangingSamples()))
+    dropped = PositionRange(replace(allocation, digest=bytes(32)), 0, SAMPLE_COUNT)
+    worker.record_progress(
+        RowProgress(20, 1, None, [dropped], [], [PositionRange(allocation, 0, 1)] * is_continued)
+    )
+    lookups = (
+        find_sample_uses(f"{index:03}.png", tmp_path / "sample-lists", tmp_path / "records")
+        for index in indices[:2]
+    )
+    states = [upload.state for lookup in lookups for upload in lookup.uploads]
+    assert states == ["trained" if is_continued else "withdrawn", "withdrawn"]

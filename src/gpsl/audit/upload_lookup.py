@@ -1,7 +1,7 @@
 """Finds the uploads of one sample, and whether a step has used them, from a client's local files alone."""
 
 import bisect
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from typing import Literal
 
@@ -58,7 +58,22 @@ def find_uploads(run_directory: Path, find_index: FindIndex) -> Iterator[SampleU
         if any(row not in record.unreadable_rows for record, row in uploads):
             _, is_dataset_index = find_index(run_directory.name, epoch, digest)
             withdrawn = SampleUpload(run_directory.name, epoch, is_dataset_index, "withdrawn")
-            yield _find_outcome(withdrawn, *uploads[-1], reports, digest == last_digests[epoch])
+            is_last_list = digest == last_digests[epoch] and not _is_list_replaced(epoch, digest, reports)
+            yield _find_outcome(withdrawn, *uploads[-1], reports, is_last_list)
+
+
+def _is_list_replaced(epoch: int, digest: bytes, reports: list[ProgressRecord]) -> bool:
+    """Return whether `reports` show that `epoch` has ended up with another sample list than `digest`."""
+
+    def collect_digests(parts: Iterable[PositionRange | None]) -> set[bytes]:
+        return {part.allocation.digest for part in parts if part and part.allocation.epoch == epoch} - {b""}
+
+    if not reports:
+        return False
+    last = reports[-1]
+    replaced_digests = collect_digests(last.replaced_positions)
+    digests = collect_digests([*(report.passed_positions for report in reports), *last.dropped_positions])
+    return digest in replaced_digests or (last.epoch > epoch and bool(digests - replaced_digests - {digest}))
 
 
 def _find_outcome(
@@ -76,19 +91,13 @@ def _find_outcome(
         )
 
     def has_passed_row(report: ProgressRecord) -> bool:
-        return report.epoch > record.epoch or contains_row(report, report.passed_positions)
+        return (is_last_list and report.epoch > record.epoch) or any(
+            contains_row(report, part) for part in (report.passed_positions, *report.replaced_positions)
+        )
 
     is_dropped = reports and any(contains_row(reports[-1], part) for part in reports[-1].dropped_positions)
     if is_dropped or row in record.unreadable_rows:
         return withdrawn
-    if not is_last_list:  # Only the last step of a run that was then continued can have used it.
-        reports = [
-            report
-            for report in reports
-            if report.epoch <= record.epoch
-            and report.passed_positions
-            and report.passed_positions.allocation.digest == record.list_digest
-        ]
     count = bisect.bisect_left(reports, True, key=has_passed_row)
     upload = msgspec.structs.replace(withdrawn, after_step=reports[count - 1].step if count else 0)
     if count < len(reports):

@@ -55,6 +55,7 @@ class ProgressRecord(msgspec.Struct, array_like=True):
     epoch: int
     passed_positions: PositionRange | None
     dropped_positions: list[PositionRange]
+    replaced_positions: list[PositionRange] = []
 
 
 def read_upload_records(run_directory: Path) -> Iterator[tuple[RecordsHeader, list[UploadRecord]]]:

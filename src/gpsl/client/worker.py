@@ -153,7 +153,12 @@ class ClientWorker:
         keys = self._engine.training.get_order_seed(), self._source.client_index
         self._progress_records.append_record(
             ProgressRecord(
-                *keys, progress.step, progress.epoch, progress.passed_positions, progress.dropped_positions
+                *keys,
+                progress.step,
+                progress.epoch,
+                progress.passed_positions,
+                progress.dropped_positions,
+                progress.replaced_positions,
             )
         )
 

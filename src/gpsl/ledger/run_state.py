@@ -135,6 +135,8 @@ class RunState(msgspec.Struct):
     """Whether the row store has supplied a committed window."""
     dropped_positions: dict[int, list[commands.PositionRange]] = {}
     """By client, those that its absences have dropped. An empty allocation stands for a whole epoch."""
+    replaced_positions: dict[int, list[commands.PositionRange]] = {}
+    """By client, the heads that a run's last step has used of sample lists which a continuation replaced."""
 
     @property
     def first_unsealed_window(self) -> int:

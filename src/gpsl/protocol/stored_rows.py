@@ -35,6 +35,8 @@ class RowProgress(Message, tag="RowProgress"):
     """Those of any epoch that the client's absences have dropped."""
     stored_ranks: list[StoredRanks]
     """The client checks that their samples are unchanged."""
+    replaced_positions: list[PositionRange] = msgspec.field(default_factory=list)
+    """Those that have committed under a sample list which a continuation has replaced within its epoch."""
 
 
 class RowsChanged(Message, tag="RowsChanged"):

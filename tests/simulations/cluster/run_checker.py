@@ -231,6 +231,7 @@ class RunChecker:
         absent_epochs = {p.allocation.epoch for p in progress.dropped_positions if not p.allocation.digest}
         trained = {s for s in self._listed_samples if s.client == client and s.epoch < progress.epoch}
         trained = {s for s in (trained | passed) - dropped if s.epoch not in absent_epochs}
+        trained.update(s for part in progress.replaced_positions for s in self._list_samples(client, part))
         hidden = {
             sample for sample in self._stored_samples.intersection(used) if sample.client == client
         } - trained

@@ -70,6 +70,10 @@ def reopen_epoch(run: RunState, command: commands.ReopenEpoch) -> None:
     run.provisional_epoch_index, run.total_steps = None, command.total_steps or run.total_steps
     update_max_sample_counts(run, get_sample_counts(command.allocations))
     run.split_summaries |= command.split_summaries
+    for client, allocation in enumerate(command.allocations):
+        passed = run.get_passed_positions(client)
+        if allocation and passed and passed.allocation.digest != allocation.digest:
+            run.replaced_positions.setdefault(client, []).append(passed)
     _set_epoch(run, previous.index, command.merge_allocations(previous.allocations))
     _end_departures(run, command.allocations)
     for client in filter(previous.get_allocation, run.departures):

@@ -40,18 +40,23 @@ class Rechecks:
         if client not in self._leader.sessions or not (run.has_stored_windows or self._prefetcher.is_active):
             return
         positions = run.get_passed_positions(client)
+        current_allocation = positions.allocation if positions and client not in run.departures else None
         stored_ranks = [
             StoredRanks(
                 allocation,
                 self._prefetcher.list_stored_ranges(client, allocation),
                 get_first_rank(run, client, allocation),
             )
-            for allocation in (positions and positions.allocation, *run.list_future_allocations(client))
+            for allocation in (current_allocation, *run.list_future_allocations(client))
             if allocation and self._prefetcher.is_active and not run.is_finished
         ]
         epoch, dropped_positions = run.epoch.index if run.epoch else 0, run.dropped_positions.get(client, [])
+        replaced_positions = run.replaced_positions.get(client, [])
         self._leader.sessions.send_request(
-            client, RowProgress(run.step_count, epoch, positions, dropped_positions, stored_ranks)
+            client,
+            RowProgress(
+                run.step_count, epoch, positions, dropped_positions, stored_ranks, replaced_positions
+            ),
         )
 
     def handle_tick(self, now: float) -> None:
