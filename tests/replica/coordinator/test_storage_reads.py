@@ -7,7 +7,7 @@ from unittest.mock import Mock
 from gpsl.consensus.interface import Committed, ConsensusStatus, Entry, VerifyBlob, VerifyEntry
 from gpsl.consensus.log_segments import CorruptLogError
 from gpsl.ledger.run_state import Checkpoint
-from gpsl.ledger.state import ClusterState
+from gpsl.ledger.state import ClientEntry, ClusterState
 from gpsl.protocol import operator_messages as api
 from gpsl.replica.coordinator.core import Coordinator
 from gpsl.replica.gateway.blob_transfers import BlobTransfers
@@ -77,7 +77,7 @@ def test_failed_blob_read_is_reported_to_the_consensus_process(tmp_path):
 
 def test_roster_is_current_only_after_recovery_and_replay():
     environment, flags = Mock(gateway_count=1), []
-    coordinator = Coordinator(0, ClusterState(), [], environment)
+    coordinator = Coordinator(0, ClusterState(clients=[ClientEntry("0", [1])]), [], environment)
     for role, is_replaying in (("recovering", False), ("follower", True), ("follower", False)):
         coordinator.handle_consensus_output(ConsensusStatus(role, 1, 1, is_replaying=is_replaying))
         coordinator.process_changes()

@@ -349,7 +349,8 @@ class Coordinator:
             != self.consensus_status
         ):
             logger.info("%s in term %d%s", output.role, output.term, output.problem and f": {output.problem}")
-        self._is_roster_stale |= output.is_current != self.consensus_status.is_current
+        if self.state.clients and output.is_current != self.consensus_status.is_current:
+            self._is_roster_stale = True  # An empty roster refuses nobody.
         self.consensus_status = output
         if self.leadership.proposer and (
             output.role != "leader" or output.term != self.leadership.proposer.term
