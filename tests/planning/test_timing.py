@@ -239,3 +239,14 @@ def test_pipeline_drains_around_the_step_that_spans_two_epochs():
     )
     epoch = [WindowPlan(2, 0), WindowPlan(2, 1), WindowPlan(1, 2)]
     assert [window._replace(weights_version=0) for window in windows] == [*epoch, WindowPlan(1, 0), *epoch]
+
+
+@pytest.mark.parametrize(("load_s", "hidden_s"), [(0.02, 0.02), (0.3, 0.1)])
+def test_exact_step_loads_its_samples_during_the_previous_key_request_and_commit(load_s, hidden_s):
+    workload = build_workload([1000], round_trip_ms=50)
+    sample_s = load_s / workload.training.batch_size
+    late_s, early_s = (
+        estimate(workload, WindowSchedule(1, 1), client_forward_s=sample_s, client_load_s=value).train_s
+        for value in (0.0, sample_s)
+    )
+    assert late_s - early_s == pytest.approx((1000 // workload.training.batch_size - 1) * hidden_s)

@@ -84,6 +84,11 @@ class Clients:
         times_s = upload(self._skip_stalls(times_s, clients), upload_s, weight, clients)
         return np.asarray(times_s + delays_s)
 
+    def measure_idle_times(self, sent_s: float, clients: Indices) -> Floats:
+        """Return the seconds from each client's last computation to the arrival of a request."""
+        idle_s = sent_s + self._delays_s[clients] - self.processors.free_at_s[clients]
+        return np.asarray(np.maximum(idle_s, 0))
+
     def find_nearest_client(self, clients: Indices) -> int:
         return int(clients[self._delays_s[clients].argmin()])
 

@@ -86,6 +86,7 @@ class _FirstStep(NamedTuple):
     sizes: TensorSizes
     batch: _Batch
     distinct_row_count: int
+    load_s: float
     forward_s: float
     backward_s: float
 
@@ -164,12 +165,12 @@ def _train_first_step(
     torch.set_num_threads(settings.training.client_threads)
     with convert_task_errors("running the client model"):
         distinct_rows = select_probe_rows(loader, min(batch_size, loader.chunk_size))
-        batch, forward_s, backward_s = _measure_client(
+        batch, load_s, forward_s, backward_s = _measure_client(
             engine, loader, distinct_rows, layout, trainer.initialized.weights.content, batch_size
         )
     torch.set_num_threads(pipeline.get_trainer_threads(settings.training))
     trainer.train_window(*batch, 1)
-    return _FirstStep(trainer, pipeline, sizes, batch, len(distinct_rows), forward_s, backward_s)
+    return _FirstStep(trainer, pipeline, sizes, batch, len(distinct_rows), load_s, forward_s, backward_s)
 
 
 def _measure_batch(
@@ -177,7 +178,7 @@ def _measure_batch(
 ) -> Measurement:
     """Train with `batch_size`, and scale the step's time to the workload's batch size."""
     first_step = _train_first_step(request, engine, loader, batch_size, checks_task)
-    trainer, pipeline, sizes, batch, row_count, forward_s, backward_s = first_step
+    trainer, pipeline, sizes, batch, row_count, load_s, forward_s, backward_s = first_step
     training, full_size = engine.training, engine.training.batch_size
     exact = _measure_windows(trainer, batch, 1)
     exact_state_bytes = trainer.state_bytes
@@ -210,6 +211,7 @@ def _measure_batch(
         leader_s_per_byte=8e-6 / request.leader_mbit_s,
         client_forward_s=forward_s,
         client_backward_s=backward_s,
+        client_load_s=load_s,
         client_sync_s=CLIENT_SYNC_S,
         activation_bytes=count_row_bytes(batch.activations, batch.labels),
         stored_row_bytes=sizes.sample_bytes,
@@ -237,16 +239,20 @@ def _measure_client(
     layout: Layout,
     weights: memoryview,
     batch_size: int,
-) -> tuple[_Batch, float, float]:
-    """Return one step's rows, and the seconds that one sample's forward and backward phases take."""
+) -> tuple[_Batch, float, float, float]:
+    """Return one step's rows, and the seconds that a sample's load, forward and backward phases take."""
     key = (0, 0, 0)
     rows = np.resize(distinct_rows, min(batch_size, loader.chunk_size))
     has_use_log = needs_use_log(loader.dataset, engine.task.get_sample_ids(loader.dataset))
     is_tensor = torch.is_tensor(loader.load_rows(rows, "probe")[0])
     reloads_for_use_log = has_use_log and (loader.has_drawn("probe") or not is_tensor)
 
+    load_times_s: list[float] = []
+
     def run_forward() -> tuple[Any, torch.Tensor, memoryview]:
+        started_at = time.perf_counter()
         inputs, labels = loader.load_checked_rows(rows, "probe")
+        load_times_s.append(time.perf_counter() - started_at)
         if reloads_for_use_log:
             loader.load_rows(rows, "probe")
         return inputs, labels, engine.run_forward(weights, inputs, key)
@@ -265,7 +271,12 @@ def _measure_client(
         fill_batch(encode_tensor(labels)),
         encode_tensor(1e-3 * torch.randn(weight_gradient.shape)),
     )
-    return batch, forward_s / len(rows), backward_s / len(rows)
+    return (
+        batch,
+        statistics.median(load_times_s[1:]) / len(rows),
+        forward_s / len(rows),
+        backward_s / len(rows),
+    )
 
 
 def _measure_median_s(function: Callable[[], object]) -> float:

@@ -18,6 +18,7 @@ from msgspec.structs import replace
 from gpsl.planning.blocked_periods import disable_stalls
 from gpsl.planning.client_timing import Clients, Floats, Indices, Resource
 from gpsl.planning.outages import count_dropped_samples, estimate_outages
+from gpsl.replica.coordinator.step.upcoming_rows import MAX_PREDICTED_STEPS
 from gpsl.schedule.windows import WindowPlan
 from gpsl.simulation.workload import Workload
 
@@ -54,6 +55,8 @@ class Costs:
     client_forward_s: float = 0.0
     client_backward_s: float = 0.0
     """Like `client_forward_s`, for one sample."""
+    client_load_s: float = 0.0
+    """The part of `client_forward_s` that loads the sample, which an exact step's client does early."""
     client_sync_s: float = 0.0
     """The time for which a client waits for its disk before each forward reply."""
     activation_bytes: int = 0
@@ -194,6 +197,8 @@ class _Simulation:
             itertools.accumulate((plan.trains_client for plan, _ in windows), initial=0)
         )
         self._held_versions = np.full(len(self._clients.shares), -1)
+        self._last_windows = np.full(len(self._clients.shares), -np.inf)
+        """Each client's last exact step."""
         self._requested_count = 0
         self._last_activations_s = self._last_gradients_s = 0.0
         self._commit_times_s = [0.0]
@@ -312,12 +317,24 @@ class _Simulation:
         self._commit_times_s.append(time_s)
         self._request_windows(time_s)
 
+    def _load_samples_early(self, time_s: float, window: int) -> Floats:
+        """Return the seconds for which each participant has loaded samples since its last backward pass."""
+        plan, (clients, quotas) = self._windows[window][0], self._participants[window]
+        if _has_staleness(plan) or not plan.trains_client:
+            return np.zeros(len(clients))
+        is_predicted = window - self._last_windows[clients] <= MAX_PREDICTED_STEPS
+        self._last_windows[clients] = window
+        idle_s = self._clients.measure_idle_times(time_s, clients)
+        return np.asarray(is_predicted * np.minimum(idle_s, quotas * self._costs.client_load_s))
+
     def _exchange_messages(
         self, time_s: float, window: int, request_bytes: Indices, reply_bytes: Indices, is_backward: bool
     ) -> float:
         """Return when every participant has replied. The leader's and the clients' transfers overlap."""
         costs, weight, (clients, quotas) = self._costs, self._windows[window][1], self._participants[window]
         overhead_s, work_s = len(clients) * costs.request_s, quotas * costs.get_client_s(is_backward)
+        if not is_backward:
+            work_s = work_s - self._load_samples_early(time_s, window)
         start_s = max(time_s, float(self._egress.free_at_s[0]))
         return float(
             max(
