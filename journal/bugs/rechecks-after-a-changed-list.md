@@ -1,6 +1,6 @@
 # Rechecks and lookups after a changed sample list
 
-Two of 1,100 fresh `--prefetch` seeds and one history check failed.
+Two of 800 fresh `--prefetch` seeds and one history check failed.
 
 | Symptom | Cause | Fix |
 | --- | --- | --- |
