@@ -67,6 +67,7 @@ class SampleGenerator:
             self._centres,
         )
         self._native_tables = b"".join(table.tobytes() for table in tables)
+        self._native_thresholds = self._label_thresholds.tobytes()
 
     def generate_samples(
         self, sources: int | NDArray[np.int64], indices: NDArray[np.int64]
@@ -75,13 +76,13 @@ class SampleGenerator:
         source_count = len(self._label_thresholds) // self._class_count
         if not (_library and isinstance(sources, int) and 0 <= sources < source_count and len(indices)):
             return self._generate_with_numpy(sources, indices)
-        indices = np.ascontiguousarray(indices, np.int64)
         inputs, labels = np.empty((len(indices), INPUT_SIZE), np.float32), np.empty(len(indices), np.int64)
         _library.generate_samples(
             self._native_tables,
-            ctypes.c_void_p(self._label_thresholds.ctypes.data),
+            self._native_thresholds,
             *map(ctypes.c_int64, (self._class_count, sources, len(indices))),
-            *(ctypes.c_void_p(array.ctypes.data) for array in (indices, inputs, labels)),
+            np.asarray(indices, np.int64).tobytes(),
+            *map(ctypes.byref, map(ctypes.c_char.from_buffer, (inputs, labels))),
         )
         return inputs, labels
 
