@@ -82,7 +82,7 @@ class SampleGenerator:
             self._native_thresholds,
             *map(ctypes.c_int64, (self._class_count, sources, len(indices))),
             np.asarray(indices, np.int64).tobytes(),
-            *map(ctypes.byref, map(ctypes.c_char.from_buffer, (inputs, labels))),
+            *(ctypes.byref(ctypes.c_char.from_buffer(array.data)) for array in (inputs, labels)),
         )
         return inputs, labels
 

@@ -9,7 +9,7 @@ from torch import nn
 from torch.nn import functional
 
 from gpsl.model.tensors import encode_tensor
-from gpsl.replica.trainer.cpu import instructions, native_adam
+from gpsl.replica.trainer.cpu import captured_step, instructions, native_adam
 from gpsl.replica.trainer.cpu.fused_step import ReplayedStep, step_optimizer
 from gpsl.replica.trainer.cpu.operator_tape import OperatorTape
 from tests.replica.trainer import test_captured_step as captured
@@ -182,8 +182,18 @@ def build_perceptron():
 
 @pytest.mark.parametrize("change", [None, nn.Module.share_memory])
 def test_perceptron_equals_its_eager_steps(monkeypatch, native_results, change):
+    replays, build_replay = [], captured_step._Replay
+    monkeypatch.setattr(
+        captured_step, "_Replay", lambda *args: replays.append(build_replay(*args)) or replays[-1]
+    )
     assert captured.count_replayed_steps(monkeypatch, build_perceptron, change) >= 20
+    assert type(replays[0]._calls[0]) is instructions._Program
     assert native_results[0] and native_results[-1] == (change is None)
+
+
+def test_instructions_with_other_results_are_not_used(monkeypatch):
+    monkeypatch.setattr(instructions._Program, "__call__", lambda _: None)
+    assert captured.count_replayed_steps(monkeypatch, build_perceptron) >= 20
 
 
 @pytest.mark.parametrize("name", captured.CAPTURED_MODELS)

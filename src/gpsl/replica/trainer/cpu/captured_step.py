@@ -61,7 +61,6 @@ class _Replay:
         (self._result,) = results
         self._gradients = [(parameter, parameter.grad) for parameter in parameters]
         outputs = [*self._result, *(gradient for _, gradient in self._gradients)]
-        self._calls = tape.compile_calls(tensor for tensor in outputs if tensor is not None)
 
         def encode_outcome(result: PassResult) -> list[object]:
             tensors = [*result, *(p.grad for p in parameters), *guard.tensors, torch.get_rng_state()]
@@ -69,9 +68,12 @@ class _Replay:
 
         with _undo_changes(guard.tensors):
             expected = encode_outcome(run_eagerly(inputs.clone(), labels.clone()))
-        with _undo_changes(guard.tensors):
-            if encode_outcome(self.run_pass(inputs, labels)) != expected:
-                raise CaptureError("its replay differs from the eager pass")
+        for is_native in (True, False):  # Another build of PyTorch may round unlike the instructions.
+            self._calls = tape.compile_calls([tensor for tensor in outputs if tensor is not None], is_native)
+            with _undo_changes(guard.tensors):
+                if encode_outcome(self.run_pass(inputs, labels)) == expected:
+                    return
+        raise CaptureError("its replay differs from the eager pass")
 
     def run_pass(self, inputs: torch.Tensor, labels: torch.Tensor) -> PassResult:
         self._inputs.copy_(inputs)

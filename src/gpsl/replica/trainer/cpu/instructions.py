@@ -104,9 +104,9 @@ class _Program:
             )
 
 
-def compile_operators(operators: Iterable[BoundOperator]) -> list[Call]:
-    """Return calls that run `operators` in order. An instruction replaces each operator that has one."""
-    library = get_active_library() if IS_TESTED_VERSION and get_lane_count() else None
+def compile_operators(operators: Iterable[BoundOperator], is_native: bool) -> list[Call]:
+    """Return calls that run `operators` in order. `is_native` allows instructions in their place."""
+    library = get_active_library() if is_native and IS_TESTED_VERSION and get_lane_count() else None
     calls: list[Call] = []
     instructions: list[_Instruction] = []
     translated: list[BoundOperator] = []

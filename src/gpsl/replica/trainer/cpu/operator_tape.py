@@ -156,7 +156,7 @@ class OperatorTape(TorchDispatchMode):
         if self._total_bytes > MAX_TAPE_BYTES:
             raise CaptureError(f"its tensors exceed {MAX_TAPE_BYTES} bytes")
 
-    def compile_calls(self, outputs: Iterable[torch.Tensor]) -> list[Call]:
+    def compile_calls(self, outputs: Iterable[torch.Tensor], is_native: bool = True) -> list[Call]:
         """Return calls that repeat the recording, and leave its results in `outputs` again.
 
         A buffer is reused after the last read of its tensor, which keeps a small step in the L2 cache.
@@ -185,7 +185,7 @@ class OperatorTape(TorchDispatchMode):
             operators.append(BoundOperator(call.operator, args, kwargs, results, calls))
             for storage in expiring:
                 free_buffers[storage.nbytes()].append(buffers[storage])
-        return compile_operators(operators)
+        return compile_operators(operators, is_native)
 
 
 def _find_storages(tree: Any) -> set[torch.UntypedStorage]:
