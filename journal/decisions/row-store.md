@@ -24,7 +24,7 @@ so no descriptor is cached. Punching a hole took 12 µs. One thread's writes to 
 
 Both are single runs on a loaded machine, without a baseline, and were not profiled.
 
-- `availability.toml` with a store of 6 GB, before the copy existed: 146 s, audit passed, longest commit gap 7.0 s. The leader had
+- `availability.toml` with a store of 6 GB, before the copy existed: 146 s, audit passed, longest commit gap 7.0 s. [Its stalls never began](../bugs/frozen-runs-had-no-stalls.md). The leader had
   1,133 to 1,153 MiB in each quarter.
 - `xray_prefetch.toml`: about 52 steps/s when it was stopped at step 1,904 of 3,000, so without an audit.
 

@@ -201,9 +201,15 @@ def create_directory(path: Path, mode: int = 0o777) -> None:
 
 def sync_tree(directory: Path) -> None:
     """Make every file and name under `directory` durable."""
-    paths = [str(path.relative_to(directory)) for path in directory.rglob("*")]
+    paths = ["", *(str(path.relative_to(directory)) for path in directory.rglob("*"))]
+    file_system = LocalFileSystem(directory)
+
+    def sync_paths(first_index: int) -> None:
+        for path in paths[first_index::SYNC_THREAD_COUNT]:
+            file_system.sync(path)
+
     with ThreadPoolExecutor(SYNC_THREAD_COUNT) as threads:  # Concurrent calls share journal commits.
-        list(threads.map(LocalFileSystem(directory).sync, [*paths, ""]))
+        list(threads.map(sync_paths, range(min(SYNC_THREAD_COUNT, len(paths)))))
 
 
 @contextmanager
