@@ -41,3 +41,25 @@ The comparison with 30b5bc1 failed, because that release lacks `--no-picture`. I
 
 The aim of 15 s was missed. The decoder's 1,200 steps alone take 25 to 30 s on one core. [Half of them lose 3 points, and threads failed on a busy machine](reconstruction-decoder.md).
 Converting its maps to bfloat16 and channels-last once, and not in each step, removed a copy of 2.7 s, which was within the noise.
+
+## Speed, second attempt
+
+| Part, in a profile at a load of 60 to 90 | Before | Change |
+| --- | --- | --- |
+| The checks of a client and of the trainer | 31 s, and 15 s before the reconstructions | In a third process. The forecast does not wait for them, and the command still fails with their error. |
+| Ten runs of the timing model | 82 core-seconds, mostly drawing stalls through weeks of model time | 22. A slow trainer gets as few as 200 simulated windows. |
+| Server-side steps, and builds of the split model | 5 and 5 | 4 and 4 |
+| The decoder | One thread | Four for large samples, under the trainer's wait policy. On that busy machine it took 72 s instead of 50 s, and did not collapse as before. |
+
+One run on a quiet machine printed the forecast after 35 s and ended after 45 s, against 45 s and 77 s before. The aim of 15 s is still missed, and no part dominates any more.
+Scaled from CPU times, the forecast spends about 7 s on three successive imports of PyTorch, timm and the decoders, 6 s on steps, 3 s on builds, 3 s on the
+automatic schedule's 117,188 scheduler steps, and 5 s in two rounds of the timing model. Reaching 15 s needs these in parallel, and fewer builds.
+
+## Start-up, and the calibration of a frozen half
+
+The model now starts with the run. A client needs `startup_s` online before its first request, so the third run above meets its off periods. The calibration measures that time for a simulation.
+
+A frozen half's calibration divided a period's CPU time by its trained rows, although the clients were uploading far ahead. It now subtracts a run of one step from a run of at least six windows,
+whose `max_steps` ends the uploads too.
+
+A client's upload also waits for its turn at the leader. Before, each client filled its part of the store at its own speed, and so never missed rows by going offline early.
