@@ -58,7 +58,7 @@ from gpsl.replica.messages.trainer_messages import (
 )
 from gpsl.storage.blobs import BLOB_DIRECTORY, read_blob
 from gpsl.storage.files import create_directory, lock_directory
-from gpsl.storage.sparse_files import DiskFiles
+from gpsl.storage.sparse_files import DiskFiles, count_max_dirty_bytes
 from gpsl.transport.arena import Arena
 from gpsl.transport.connection import Connection, attach_local_socket
 from gpsl.transport.listening import ALL_ADDRESSES, open_listeners
@@ -296,6 +296,7 @@ class _ReplicaProcess:
                     arena,
                     str(self._prefetch_directory),
                     self._row_descriptor,
+                    count_max_dirty_bytes(self.gateway_count),
                 )
                 connection = self._start_child(
                     f"gateway-{index}",

@@ -6,7 +6,9 @@ in memory can share one descriptor. Several processes may use the same files.
 
 import contextlib
 import ctypes
+import dataclasses
 import os
+from collections import deque
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Protocol
@@ -16,8 +18,11 @@ _PUNCH_HOLE_MODE = 3
 """FALLOC_FL_KEEP_SIZE | FALLOC_FL_PUNCH_HOLE"""
 _WRITE_AND_WAIT_FLAGS = 7
 """SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER"""
-MAX_DIRTY_BYTES = 2**25
-"""Of one process. Linux would write gigabytes at once, which delays every fsync of the log."""
+DIRTY_MEMORY_FRACTION = 0.02
+"""Linux would collect 10% and then write it at once, which delays every fsync of the log. With less, a small
+store would write rows that are deleted seconds later. See journal/decisions/row-store-speed.md."""
+WRITEBACK_BYTES = 2**20
+"""Consecutive writes to a file are written back together, up to this size."""
 _libc = ctypes.CDLL(None, use_errno=True)
 
 
@@ -53,15 +58,31 @@ class MemoryFiles:
         self.delete_range(address, 0, byte_count)
 
 
+def count_max_dirty_bytes(process_count: int) -> int:
+    return (
+        int(DIRTY_MEMORY_FRACTION * os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")) // process_count
+    )
+
+
+@dataclasses.dataclass(slots=True)
+class _DirtyRange:
+    address: int
+    offset: int
+    byte_count: int = 0
+
+
 class DiskFiles:
     """Opens a file for each operation, so no process keeps using one that was deleted or replaced."""
 
-    def __init__(self, directory: Path) -> None:
+    def __init__(self, directory: Path, max_dirty_bytes: int = 0) -> None:
+        """All but the last `max_dirty_bytes` that this object has written are on the disk, or deleted."""
+        self._max_dirty_bytes = max_dirty_bytes
         self._directory = directory
         self._path_prefix = str(directory / _FILE_PREFIX)
         self._supports_holes = False
-        self._dirty_sizes: dict[int, int] = {}
-        """By address, in the order of the first write since the file's last writeback."""
+        self._dirty_ranges: deque[_DirtyRange] = deque()
+        self._last_ranges: dict[int, _DirtyRange] = {}
+        """The newest of `_dirty_ranges`, by address."""
         self._dirty_bytes = 0
 
     def measure_free_bytes(self) -> int:
@@ -79,10 +100,14 @@ class DiskFiles:
                 _punch_hole(descriptor, offset, len(data))
                 self._supports_holes = True
             _write_all(descriptor, offset, data)
-        self._dirty_sizes[address] = self._dirty_sizes.get(address, 0) + len(data)
+        last = self._last_ranges.get(address)
+        if not (last and last.offset + last.byte_count == offset and last.byte_count < WRITEBACK_BYTES):
+            last = self._last_ranges[address] = _DirtyRange(address, offset)
+            self._dirty_ranges.append(last)
+        last.byte_count += len(data)
         self._dirty_bytes += len(data)
-        while self._dirty_bytes > MAX_DIRTY_BYTES:
-            self._write_back(next(iter(self._dirty_sizes)))
+        while self._dirty_bytes > self._max_dirty_bytes:
+            self._write_back(self._dirty_ranges.popleft())
 
     def read_range(self, address: int, offset: int, byte_count: int) -> bytes:
         with self._open_file(address, os.O_RDONLY) as descriptor:
@@ -100,11 +125,14 @@ class DiskFiles:
         for path in self._directory.glob(f"{_FILE_PREFIX}*"):
             path.unlink(missing_ok=True)
 
-    def _write_back(self, address: int) -> None:
+    def _write_back(self, dirty: _DirtyRange) -> None:
         """An error is ignored: the reader of the data finds it."""
-        self._dirty_bytes -= self._dirty_sizes.pop(address)
-        with contextlib.suppress(OSError), self._open_file(address, os.O_WRONLY) as descriptor:
-            _libc.sync_file_range(descriptor, ctypes.c_int64(0), ctypes.c_int64(0), _WRITE_AND_WAIT_FLAGS)
+        self._dirty_bytes -= dirty.byte_count
+        if self._last_ranges[dirty.address] is dirty:
+            del self._last_ranges[dirty.address]
+        with contextlib.suppress(OSError), self._open_file(dirty.address, os.O_WRONLY) as descriptor:
+            offset, byte_count = ctypes.c_int64(dirty.offset), ctypes.c_int64(dirty.byte_count)
+            _libc.sync_file_range(descriptor, offset, byte_count, _WRITE_AND_WAIT_FLAGS)
 
     @contextlib.contextmanager
     def _open_file(self, address: int, flags: int) -> Iterator[int]:

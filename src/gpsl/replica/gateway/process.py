@@ -63,6 +63,7 @@ class GatewayConfig(msgspec.Struct):
     prefetch_directory: str
     row_descriptor: int
     """Of the memory file for the stored rows that are not on the disk."""
+    max_dirty_bytes: int = 0
     buffer_descriptor: int = -1
 
 
@@ -80,7 +81,7 @@ async def serve_gateway(config: GatewayConfig, coordinator_socket: socket.socket
 
     credentials = Credentials.from_directory(Path(config.bundle_directory))
     signer = RevocationSigner(credentials)
-    disk = DiskFiles(Path(config.prefetch_directory))
+    disk = DiskFiles(Path(config.prefetch_directory), config.max_dirty_bytes)
     gateway = Gateway(
         events.add_event,
         lambda run_id: ChainFile(files.get_chain_path(run_id)),
