@@ -27,7 +27,8 @@ CUTS = {
     "bottleneck_128": {"cut": "layer1", "bottleneck_channels": 128},
     "stem_bottleneck_80": {"cut": "maxpool", "bottleneck_channels": 80},
     "conv1_bottleneck_20": {"cut": "conv1", "bottleneck_channels": 20},
-    "stem_bottleneck_48": {"cut": "maxpool", "bottleneck_channels": 48},
+    "whitened_80": {"cut": "layer1", "bottleneck_channels": 80, "whiten_bottleneck": True},
+    "stem_whitened_80": {"cut": "maxpool", "bottleneck_channels": 80, "whiten_bottleneck": True},
 }
 BATCH_SIZE, TEST_BATCH_COUNT = 32, 100
 LEARNING_RATE = 3.5e-4
@@ -47,7 +48,7 @@ def iterate_batches(radiographs, batch_count, seed):
 
 def train_model(arguments, splits, seed):
     classes = list(map(str, range(findings.CLASS_COUNT)))
-    config = {"weights": arguments.weights, "classes": classes, "learning_rate": LEARNING_RATE}
+    config = {"weights": arguments.weights, "classes": classes, "learning_rate": arguments.learning_rate}
     config |= CUTS[arguments.cut] | {"freeze_client_layers": arguments.frozen}
     task = load_task(RunSettings(TrainingSettings(task="xray_task:ChestXrayTask", seed=seed), task=config))
     client, server = task.build_client_model().train(), task.build_server_model().train()
@@ -79,6 +80,7 @@ def main():
     parser.add_argument("--weights", default="hf:timm/resnet18.a1_in1k")
     parser.add_argument("--cut", choices=CUTS, default="bottleneck_80")
     parser.add_argument("--frozen", action="store_true", help="freeze the client layers")
+    parser.add_argument("--learning-rate", type=float, default=LEARNING_RATE)
     parser.add_argument("--activations", default="qint4")
     parser.add_argument("--gradients", default="qint4")
     parser.add_argument("--steps", type=int, default=400)
@@ -88,7 +90,7 @@ def main():
     splits = findings.read_radiographs(arguments.radiograph_directory)
     for seed in arguments.seeds:
         metrics = train_model(arguments, splits, seed)
-        keys = ("cut", "frozen", "steps", "activations", "gradients")
+        keys = ("cut", "frozen", "learning_rate", "steps", "activations", "gradients")
         result = {"seed": seed} | {key: getattr(arguments, key) for key in keys}
         print(json.dumps(result | {name: round(value, 5) for name, value in metrics.items()}), flush=True)
 
