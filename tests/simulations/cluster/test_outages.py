@@ -49,9 +49,19 @@ def test_outages_break_no_promise(seed_count, events):
         (planted_bugs.keep_windows_beyond_the_return_limit, "returns with"),
     ],
 )
-def test_outages_detect_a_planted_bug(plant_bug, message, monkeypatch):
-    plant_bug(monkeypatch)
-    planted_bugs.assert_detection(run_with_outages, 300, SafetyViolation, message)
+def test_outages_detect_a_planted_bug(plant_bug, message):
+    def run_seed(seed):
+        """A bug may violate another invariant first. That seed must then pass without the bug."""
+        try:
+            with pytest.MonkeyPatch.context() as monkeypatch:
+                plant_bug(monkeypatch)
+                run_with_outages(seed)
+        except SafetyViolation as violation:
+            if message in str(violation):
+                raise
+            run_with_outages(seed)
+
+    planted_bugs.assert_detection(run_seed, 300, SafetyViolation, message)
 
 
 def run_with_event(inject_event, max_steps=STEP_COUNT, epochs=1, **scenario_fields):
