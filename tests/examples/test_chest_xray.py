@@ -191,13 +191,23 @@ def test_each_patient_is_on_one_side(tmp_path, validation_fraction):
 
 
 @pytest.mark.timm
-def test_bottleneck_of_full_rank_starts_as_the_identity():
+def test_frozen_deployment_trains_only_the_server_half():
+    settings = load_cluster_file(EXAMPLE_DIR / "frozen.toml", format_overrides({}))
+    task = load_task(settings)
+    assert not any(parameter.requires_grad for parameter in build_client_model(task, 1, CPU).parameters())
+    assert all(parameter.requires_grad for parameter in build_server_model(task, 1, CPU).parameters())
+    assert settings.training.max_prefetch_bytes and settings.cluster.departure_timeout_s == 24 * 3600
+
+
+@pytest.mark.timm
+@pytest.mark.parametrize("is_whitened", [False, True])
+def test_bottleneck_of_full_rank_starts_as_the_identity(is_whitened):
     images, outputs = torch.randn(2, 3, 64, 64), []
     for channel_count in (0, 256):
         torch.manual_seed(0)
-        outputs.append(
-            load_task(load_settings(bottleneck_channels=channel_count)).build_unsplit_model()(images)
-        )
+        settings = load_settings(bottleneck_channels=channel_count)
+        settings.task["whiten_bottleneck"] = is_whitened
+        outputs.append(load_task(settings).build_unsplit_model()(images))
     torch.testing.assert_close(*outputs, rtol=1e-3, atol=1e-4)
 
 

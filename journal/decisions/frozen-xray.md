@@ -1,0 +1,1 @@
+# A frozen X-ray model
