@@ -82,7 +82,8 @@ class RunState(msgspec.Struct):
     max_sample_counts: dict[int, int] = msgspec.field(default_factory=dict, name="holdings")
     """The largest sample count that each client has reported in this run."""
     earlier_max_sample_counts: dict[int, int] = msgspec.field(default_factory=dict, name="earlier_holdings")
-    """Each client's holdings in the last earlier run that has any. This run's Task may load other data."""
+    """Each client's largest sample count in the last earlier run that has any. This run's Task may load other
+    data."""
     closed_epoch_losses: list[EpochLoss] = []
     accepted_missing_counts: dict[int, int] = msgspec.field(default_factory=dict, name="accepted_shortfalls")
     accepted_unreadable_counts: dict[int, int] = {}
@@ -98,7 +99,7 @@ class RunState(msgspec.Struct):
     validated_clients: set[int] = set()
     """The clients that any evaluation of this run has covered."""
     split_summaries: dict[int, bytes] = {}
-    """That of each client's last committed inventory, in this run or an earlier one."""
+    """The split summary of each client's last committed inventory, in this run or an earlier one."""
     last_epoch_counts: EpochCounts | None = None
     """Set once `epoch` is the one after the last, which only lends samples to the last step."""
     schedule: WindowSchedule | None = None
@@ -107,9 +108,9 @@ class RunState(msgspec.Struct):
     gradient_exponents: tuple[int, ...] = ()
     """The fixed-point units for the next window. Empty for the default ones."""
     committed_gradient_exponents: tuple[int, ...] = ()
-    """Those of the last committed window."""
+    """The fixed-point units of the last committed window."""
     sealed_windows: list[commands.SealWindow] = []
-    """From index `window_count` on."""
+    """The seals of the uncommitted windows, from index `window_count` on."""
     continued_window_limit: int = 0
     """The windows below this index were sealed before the last `ContinueRun`."""
     has_changed_rates: bool = False
@@ -117,7 +118,7 @@ class RunState(msgspec.Struct):
     discarded_sample_count: int = 0
     """The samples of discarded sealed windows, in all epochs."""
     leaving_clients: set[int] = set()
-    """They have announced their departure while the run was finished."""
+    """The clients that announced their departure while the run was finished."""
     unpaused_step_limit: int = 0
     """A window that starts before this step may have opened before `pause_step` was last set."""
     skipped_window_limit: int = 0
@@ -128,7 +129,7 @@ class RunState(msgspec.Struct):
     validation_uploads: dict[int, list[commands.ValidationUpload]] = {}
     """By client, oldest first."""
     validation_row_count: int = 0
-    """Their total size, in rows of the training layout."""
+    """The total size of `validation_uploads`, in rows of the training layout."""
     last_trained_version: int = 0
     """The newest weights version that a window with a backward phase has committed."""
     has_stored_windows: bool = False
@@ -177,7 +178,10 @@ class RunState(msgspec.Struct):
 
     @property
     def awaits_evaluation(self) -> bool:
-        """With early stopping, no step follows a checkpoint before its evaluation, so no clock decides."""
+        """Whether training waits for an evaluation.
+
+        With early stopping, no step follows a checkpoint before its evaluation, so no clock decides.
+        """
         if self.settings.is_evaluation:
             return self.epoch is not None and self.evaluation is None
         return (
@@ -378,7 +382,10 @@ class RunState(msgspec.Struct):
         return self.sealed_windows[offset] if offset < len(self.sealed_windows) else None
 
     def matches_seal(self, repetition: commands.SealWindow) -> bool:
-        """Only a continuation changes the gradients by more than another replica's rounding."""
+        """Return whether `repetition` agrees with the window's committed seal.
+
+        Only a continuation changes the gradients by more than another replica's rounding.
+        """
         seal = self.get_seal(repetition.window_index)
         if seal is None:
             return True

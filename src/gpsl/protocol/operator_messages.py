@@ -71,13 +71,13 @@ class RunStatus(msgspec.Struct):
     predecessor: AbandonedRun | None = None
     """The abandoned run that this one replaces."""
     build: Build | None = None
-    """Only replicas with its arithmetic train the run."""
+    """The run's recorded build. Only replicas with the same arithmetic train the run."""
     deferrals: dict[str, int] = {}
     """For each client that is deferred now, the steps that had committed before."""
     is_stopped: bool = False
-    """Also true for a run that was stopped after it had finished."""
+    """Whether the operator has stopped the run, also after it had finished."""
     discarded_samples: int = 0
-    """Those of `dropped_samples` that were in discarded sealed windows."""
+    """The part of `dropped_samples` that was in discarded sealed windows."""
     pause_step: int | None = None
     sample_order_seed: int = 0
     validation_skips: dict[str, str] = {}
@@ -120,7 +120,7 @@ class PrefetchStatus(msgspec.Struct):
     lead_steps: int
     """An estimate of the steps that can commit without a further upload."""
     limiting_clients: list[LimitingClient]
-    """Those whose stored rows run out first."""
+    """The clients whose stored rows run out first."""
     disk_bytes: int
     memory_bytes: int
     disk_problem: str
@@ -151,9 +151,9 @@ class LeaderStatus(msgspec.Struct):
     """The time since the last committed entry, while the run should be training."""
     guarded_loss: GuardedLoss | None = None
     outage_clients: list[str] = []
-    """Those in `client_problems` whose host or data fails. They retry until the timeout."""
+    """The clients in `client_problems` whose host or data fails. They retry until the timeout."""
     slowest_clients: list[SlowClient] = []
-    """Those that training has waited for longest."""
+    """The clients that training has waited for longest."""
     resumes_at: datetime | None = None
     """Set outside the run's training hours."""
     speed: Speed | None = None
@@ -183,7 +183,7 @@ class ReplicaStatus(Message, tag="ReplicaStatus"):
     awaits_final_evaluation: bool = False
     """The run has ended, and its last state is to be validated, or may be once the Task is loaded."""
     is_loading_task: bool = False
-    """Until that has succeeded or failed, `build` is incomplete."""
+    """Whether the trainer is loading the Task. Until that has succeeded or failed, `build` is incomplete."""
     queued_run_ids: tuple[str, ...] = ()
 
 
@@ -204,7 +204,7 @@ class ClientStatus(msgspec.Struct):
     protocol_version: int | None = None
     """The highest version that this release speaks."""
     task_digest: str = ""
-    """That of the Task code which the client has imported."""
+    """The digest of the Task code which the client has imported."""
     policy: DeclaredPolicy = DeclaredPolicy()
 
 

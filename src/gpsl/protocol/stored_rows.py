@@ -30,9 +30,9 @@ class RowProgress(Message, tag="RowProgress"):
     step: int
     epoch: int
     passed_positions: PositionRange | None
-    """Those of `epoch` whose slots have committed. None if the client is not a member of it."""
+    """The positions of `epoch` whose slots have committed. None if the client is not a member of it."""
     dropped_positions: list[PositionRange]
-    """Those of any epoch that the client's absences have dropped."""
+    """The positions of any epoch that the client's absences have dropped."""
     stored_ranks: list[StoredRanks]
     """The client checks that their samples are unchanged."""
     replaced_positions: list[PositionRange] = msgspec.field(default_factory=list)

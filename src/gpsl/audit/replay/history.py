@@ -55,7 +55,7 @@ class RunLog(NamedTuple):
     initial_clients: set[int]
     """The clients with a valid certificate when the run started."""
     entries: SpillList[Entry]
-    """From the one that starts the run on."""
+    """The ledger entries, beginning with the one that starts the run."""
     successor: StartRun | None
 
     def iterate_commands(self) -> Iterator[LoggedCommand]:
@@ -120,7 +120,7 @@ class History:
     deferrals: DeferredSteps = dataclasses.field(default_factory=DeferredSteps)
     evaluations: list[commands.RecordEvaluation] = dataclasses.field(default_factory=list)
     continuations: list[tuple[int, commands.ContinueRun]] = dataclasses.field(default_factory=list)
-    """Each with the steps that had committed. `settings` has the last one's limits."""
+    """Each `ContinueRun` with the step count at its commit. `settings` has the last one's limits."""
     invalidated_ranges: dict[int, list[commands.InvalidatedWindowRange]] = dataclasses.field(
         default_factory=dict
     )
@@ -139,7 +139,7 @@ class History:
 
     @property
     def own_epochs(self) -> list[EpochReplay]:
-        """Without the epoch after the last, which only lends samples to the last step."""
+        """The run's epochs, without the one after the last, which only lends samples to the last step."""
         return self.epochs[: self.settings.training.epochs]
 
     @property

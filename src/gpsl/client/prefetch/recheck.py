@@ -42,7 +42,8 @@ class _UploadedChunk:
     state: ChunkState | None
     """None if it is unknown, or if rows of two different states have been uploaded."""
     round_index: int
-    """That of the last recheck that has found the chunk unchanged, or of the first one after its upload."""
+    """The index of the last recheck that has found the chunk unchanged, or of the first one after its
+    upload."""
 
 
 class Rechecker:

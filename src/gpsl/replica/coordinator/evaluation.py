@@ -89,7 +89,8 @@ class Evaluation:
         self._omitted_clients: set[int] = set()
         self._requested_clients: set[int] = set()
         self._queued_clients: set[int] = set()
-        """They wait for their request, because each request in flight holds a copy of the weights."""
+        """The clients that wait for their request, because each request in flight holds a copy of the
+        weights."""
         self._total_rows: dict[int, int] = {}
         self._clients_at_trainer: set[int] = set()
         self._weights: memoryview | None = None
@@ -101,7 +102,7 @@ class Evaluation:
         self._stored_uploads: dict[int, ValidationUpload] = {}
         """By client, the upload from which its replies are read."""
         self._direct_clients: set[int] = set()
-        """Their stored replies were lost or refused."""
+        """The clients whose stored replies were lost or refused."""
         self._next_store_retry_at = 0.0
         thread_count = run.initialization.pipeline.get_trainer_threads(run.settings.training)
         environment.send_to_trainer(
@@ -355,7 +356,10 @@ class Evaluation:
                     self._request_stored_reply(client)
 
     def _get_departed_clients(self) -> Set[int]:
-        """Without early stopping, training goes on, and later departures do not concern the checkpoint."""
+        """Return the departed clients that the evaluation omits.
+
+        Without early stopping, training goes on, and later departures do not concern the checkpoint.
+        """
         return self._run.departures.keys() if self._run.has_required_evaluations else self._initial_departures
 
     def _is_awaited(self, client: int) -> bool:

@@ -84,7 +84,7 @@ class Gateway:
         self._sessions: dict[int, Peer] = {}
         self._traffic = TrafficMeter()
         self._admitted_clients: set[int] = set()
-        """Since the last `ObserveClients`. Their connections may have closed again."""
+        """The clients admitted since the last `ObserveClients`. Their connections may have closed again."""
         self._roster = local.Roster([], departure_timeout_s=300.0)
         self._client_indices: dict[str, int] = {}
         self._leadership: local.Leadership | None = None
@@ -306,7 +306,10 @@ class Gateway:
             )
 
     def _handle_chain_damage(self, detail: str) -> None:
-        """No client joins or is blamed until the coordinator has rebuilt the file and leads again."""
+        """Report a damaged chain file.
+
+        No client joins or is blamed until the coordinator has rebuilt the file and leads again.
+        """
         self._leadership = None
         self._emit(local.ChainDamaged(detail))
 

@@ -12,7 +12,7 @@ from gpsl.transport.framing import Message
 class Upload(msgspec.Struct, array_like=True, gc=False):
     client: int
     request: wire.RowRequest
-    """It has no weights. Its `request_id` names the transfer."""
+    """The request, without weights. Its `request_id` names the transfer."""
     destination: BlockRange
 
 
@@ -71,7 +71,7 @@ class DeleteBlocks(Message):
     ranges: list[BlockRange]
     whole_files: list[BlockRange]
     transfer_ids: list[int]
-    """Each is answered with a `TransferAborted` after the deletion."""
+    """The transfers to abort. Each is answered with a `TransferAborted` after the deletion."""
 
 
 class FetchBlocks(Message):

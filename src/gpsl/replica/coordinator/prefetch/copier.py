@@ -273,7 +273,10 @@ class RowCopier:
 
 
 def _needs_copy(run: RunState) -> bool:
-    """After the last step, only the final evaluation reads stored rows."""
+    """Return whether followers should still copy rows.
+
+    After the last step, only the final evaluation reads stored rows.
+    """
     is_evaluated = not run.validation_uploads or (run.evaluation and run.evaluation.step == run.step_count)
     return run.settings.training.max_prefetch_bytes > 0 and not (run.is_finished and is_evaluated)
 

@@ -38,7 +38,7 @@ from gpsl.schedule.memory import TensorSizes, add_page_tables
 logger = logging.getLogger(__name__)
 
 MAX_OPEN_WINDOWS = 3
-"""While clients upload ahead, one window trains, one is ready and one is being filled."""
+"""The windows that are open while clients upload ahead: one trains, one is ready and one is being filled."""
 PRUNE_FRACTION = 1 / 32
 PRUNED_STREAMS_PER_TICK = 1000
 """Deleting visits every stream. Unless `PRUNE_FRACTION` of the rows has committed, it waits for one tick for
@@ -72,7 +72,8 @@ class RowStore:
         """Of the reserved blocks."""
         self.disk = DiskMonitor(environment)
         self.weights_id = b""
-        """That of the final client-side weights, whose rows are copied between replicas. Empty if unknown."""
+        """The id of the final client-side weights, whose rows are copied between replicas. Empty if
+        unknown."""
         self.prune_count = 0
         """Increases whenever the store has caught up with the committed state."""
         self.loss_count = 0

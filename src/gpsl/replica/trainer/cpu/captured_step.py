@@ -103,7 +103,8 @@ class CapturedPass:
         self._guard: StateGuard | None = None
         """Set while the state equals one that an eager pass left unchanged."""
         self._called_code: set[CodeType] = set()
-        """That of the pass before an attempt. A library's model has much code that its options disable."""
+        """The code of the pass before an attempt. A library's model has much code that its options
+        disable."""
         self._eager_count = 0
         self._next_capture_count = FIRST_CAPTURE_STEP
 

@@ -41,7 +41,8 @@ _REPLAYABLE_NAMES = frozenset(
     std sum tril triu uniform var zero zeros zeros_like
     """.split()  # noqa: SIM905
 )
-"""With pointwise operators and views: those whose shapes and gradient formulas do not depend on values."""
+"""The operators, besides pointwise ones and views, whose shapes and gradient formulas do not depend on
+values."""
 _NAME_SUFFIXES = ("_", "_forward", "_backward", "_backward_data")
 _MASKING_OPERATORS = (aten.masked_fill, aten.masked_fill_, aten.where)
 """Under a dispatch mode, composite kernels replace `masked_select` by these, which reorders a sum."""
@@ -52,7 +53,8 @@ _RESIZING_OPERATORS = {
     aten.smooth_l1_loss.default,
     aten.soft_margin_loss.default,
 }
-"""Their out variants resize a scalar result to hold the elementwise losses, and warn at every call."""
+"""The operators whose out variants resize a scalar result to hold the elementwise losses, and warn at every
+call."""
 _PYTHON_FUNCTIONS = {
     aten.addmm.out: torch.addmm,
     aten.bmm.out: torch.bmm,
@@ -62,7 +64,7 @@ _PYTHON_FUNCTIONS = {
     aten._log_softmax.out: torch._log_softmax,
     aten._log_softmax_backward_data.out: torch._log_softmax_backward_data,
 }
-"""These take the operator's own arguments, and reach its kernel in half the time."""
+"""Functions that take the operator's own arguments, and reach its kernel in half the time."""
 
 
 class _TensorRef:
@@ -97,7 +99,7 @@ class _Call(NamedTuple):
 
 
 class _RecordingAborted(BaseException):
-    """Not an `Exception`, so that the recorded code does not handle it."""
+    """Ends a recording. It is not an `Exception`, so that the recorded code does not handle it."""
 
 
 class OperatorTape(TorchDispatchMode):
