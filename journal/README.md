@@ -129,6 +129,7 @@ figures can be out of date. The [manual](../docs/README.md) describes the presen
 - [Subpackages by job](decisions/package-layout.md)
 - [Tests that earlier fixes had weakened](decisions/weakened-tests.md)
 - [A window has one state machine](decisions/window-state-machine.md)
+- [Rewriting the manual, and trying it as a new user](decisions/manual.md)
 - [Figures that the manual no longer has](decisions/earlier-figures.md)
 
 ## Prefetch
