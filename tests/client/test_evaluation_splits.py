@@ -41,3 +41,11 @@ def test_export_is_judged_by_its_own_run_and_an_unknown_file_by_all(tmp_path):
     assert evaluate_weights(clinic, build_split(100), source_index=1) == list(range(110, 120))
     for source_index in (None, 99):
         assert evaluate_weights(clinic, build_split(100), source_index) == list(range(110, 120))
+
+
+def test_client_without_training_samples_reports_its_validation_layout_only_for_an_evaluation(tmp_path):
+    clinic, validation = Clinic(tmp_path), build_split(100)[1]
+    clinic.datasets = [], validation
+    assert clinic.take_inventory().layout is None
+    assert evaluate_weights(clinic, ([], validation)) == list(range(100, 120))
+    assert clinic.take_inventory().layout == clinic.reply.layout is not None

@@ -9,6 +9,7 @@ from typing import Any
 
 import numpy as np
 import torch
+from msgspec.structs import replace
 
 from gpsl.client.chain_files import ChainFiles
 from gpsl.client.connection.chain import ClientChain
@@ -127,7 +128,10 @@ class ClientWorker:
             self._epochs.adopt_epochs(previous._epochs)
 
     def take_inventory(self, request: wire.InventoryRequest) -> wire.Inventory:
-        return self._inventory.take_inventory(request, max(self.chain.link_count - 1, 0))
+        inventory = self._inventory.take_inventory(request, max(self.chain.link_count - 1, 0))
+        if self._engine.settings.is_evaluation and not inventory.sample_count:
+            return replace(inventory, layout=self._validation.get_layout())
+        return inventory
 
     def check_allocation(self, allocation: Allocation) -> None:
         self._epochs.check_allocation(allocation)

@@ -90,3 +90,10 @@ def test_evaluation_omits_a_refusing_client_only_on_the_operators_order(tmp_path
     simulation = run_scenario(1, dataclasses.replace(scenario, **FIELDS), AcceptingInjector)
     (result,) = list_commands(simulation, commands.RecordEvaluation)
     assert result.missing_clients == [3] and result.sample_count == 3
+
+
+def test_evaluation_needs_no_training_sample(tmp_path):
+    scenario = build_scenario(tmp_path, SETTINGS.disable_training())
+    scenario = dataclasses.replace(scenario, sample_counts=[0] * 4, **FIELDS)
+    (result,) = list_commands(run_scenario(1, scenario, FaultlessInjector), commands.RecordEvaluation)
+    assert [client.sample_count for client in result.clients] == [1, 2, 3]

@@ -29,6 +29,7 @@ class HashWorker:
         self._client = client
         self._index = announcement.client_index
         self._seed = announcement.settings.training.get_order_seed()
+        self._is_evaluation = announcement.settings.is_evaluation
         self._orders = {}
         self._uploads = client.uploads[announcement.run_id, client.disk_number]
         self._unreadable_heads = {}
@@ -50,7 +51,7 @@ class HashWorker:
         excluded = tuple(sorted(unreadable.union(tail)))
         ranks = find_head_ranks(sample_count, self._seed, request.epoch, self._index, tail, unreadable)
         digest = hashlib.sha256(b"%d" % sample_count).digest()
-        layout = model.LAYOUT if sample_count else None
+        layout = model.LAYOUT if sample_count or self._is_evaluation else None
         if layout and request.epoch and self._client.defect == "wrong layout":
             layout = model.WRONG_LAYOUT
         if not request.head_candidate_count:

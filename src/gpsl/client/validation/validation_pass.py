@@ -20,6 +20,7 @@ from gpsl.client.validation.split_store import SplitStore
 from gpsl.client.validation.validation_filter import ValidationFilter
 from gpsl.data.pixel_digests import PixelCollector
 from gpsl.errors import DataError
+from gpsl.ledger.layout import Layout
 from gpsl.model.loading import convert_task_errors
 from gpsl.model.tensors import encode_tensor
 from gpsl.protocol import client_messages as wire
@@ -45,6 +46,10 @@ class ValidationPass:
     def check_dataset(self) -> None:
         """Raise if it does not load. A loaded one is kept, so a repeated offer repeats no slow load."""
         _ = self._validation_loader
+
+    def get_layout(self) -> Layout | None:
+        """Return that of the validation rows. An evaluation uses it if no client has a training sample."""
+        return self._validation_loader.layout if self._validation_loader else None
 
     def run_validation(self, request: wire.ValidationRequest) -> Generator[None, None, wire.ValidationReply]:
         if request.first_row == 0:

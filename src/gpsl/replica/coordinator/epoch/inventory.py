@@ -112,16 +112,19 @@ class InventoryRound:
         }
 
     def get_majority_layout(self) -> Layout | None:
-        layouts = Counter(
-            inventory.layout for _, inventory in sorted(self.inventories.items()) if inventory.layout
-        )
+        """In an evaluation, a client without training samples reports its validation layout.
+
+        That counts only if no client has a training layout, because its labels may have another type.
+        """
+        entries = [inventory for _, inventory in sorted(self.inventories.items()) if inventory.layout]
+        layouts = Counter(entry.layout for entry in [e for e in entries if e.sample_count] or entries)
         return layouts.most_common(1)[0][0] if layouts else None
 
     def check_pool(self) -> str:
         """Return why the epoch cannot open with these inventories, or an empty string."""
         batch_size = self._run.settings.training.batch_size
         pool_samples = sum(inventory.sample_count for inventory in self.inventories.values())
-        if self._run.settings.is_evaluation and 0 < pool_samples < batch_size:
+        if self._run.settings.is_evaluation and self.inventories and pool_samples < batch_size:
             return ""
         excluded_count = sum(len(set(inventory.excluded)) for inventory in self.inventories.values())
         if pool_samples < batch_size:

@@ -151,7 +151,7 @@ class EpochOpener:
         mismatched = {
             client: entry
             for client, entry in inventory.inventories.items()
-            if entry.layout not in (None, layout)
+            if entry.sample_count and entry.layout not in (None, layout)
         }
         for client, entry in mismatched.items():
             self._membership.report_problem(client, describe_layout_mismatch(entry, layout))
@@ -232,7 +232,8 @@ class EpochOpener:
     def _request_initialization(self, inventory: InventoryRound, layout: Layout) -> None:
         training, prepared = self._run.settings.training, self._prepared
         sample_counts = np.array([entry.sample_count for _, entry in sorted(inventory.inventories.items())])
-        total_steps = RunLength.from_settings(training, int(sample_counts.sum())).total_steps
+        pool_size = max(int(sample_counts.sum()), 1)  # An evaluation's may be 0, which a scheduler refuses.
+        total_steps = RunLength.from_settings(training, pool_size).total_steps
         sizes = prepared.get_tensor_sizes(layout)
         try:
             check_total_steps(total_steps, training.epochs)
