@@ -65,7 +65,7 @@ def test_names_survive_a_failover(tmp_path):
         assert "step 4 " in run_command(
             "export", "--run", "Baseline", "--prefixed", "--output", tmp_path / "model"
         )
-        audit = run_command("audit", "--run-id", "Baseline", "--records", cluster.directory.records, "--json")
+        audit = run_command("audit", "--run", "Baseline", "--records", cluster.directory.records, "--json")
         assert json.loads(audit)["run_id"] == rows[0]["run_id"]
 
 

@@ -21,7 +21,8 @@ RecordsOption = Annotated[
     Path | None, typer.Option(help="Holds a copy of each client's records directory, under its name.")
 ]
 RunIdOption = Annotated[
-    str | None, typer.Option(help="The run's name, id or id prefix. Default: the last run.")
+    str | None,
+    typer.Option("--run-id", "--run", help="The run's name, id or id prefix. Default: the last run."),
 ]
 
 

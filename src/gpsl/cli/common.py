@@ -124,3 +124,9 @@ def select_started_run(run_list: "RunList", prefix: str, allows_deleted: bool = 
     if run.is_deleted and not allows_deleted:
         raise GpslError(f"run {label} was deleted; `gpsl run list` shows the others")
     return run
+
+
+def select_trained_run(run_list: "RunList", prefix: str, allows_deleted: bool = False) -> "PastRun":
+    """Like `select_started_run`, but the default is the last run that `gpsl evaluate` has not started."""
+    trained_ids = [run.run_id.hex() for run in run_list.runs if not run.settings.is_evaluation]
+    return select_started_run(run_list, prefix or next(reversed(trained_ids), ""), allows_deleted)

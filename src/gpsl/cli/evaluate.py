@@ -15,6 +15,7 @@ from gpsl.cli.common import (
     OverridesOption,
     TimeoutOption,
     call_leader,
+    format_run_label,
     load_operator,
     print_lines,
     select_run,
@@ -48,6 +49,9 @@ def run_evaluate(
     task_dir: TaskDirectoryOption = None,
     example_data: ExampleDataOption = None,
     check: CheckOption = True,
+    is_confirmed: Annotated[
+        bool, typer.Option("--yes", help="Do not ask before the previous run loses `gpsl run continue`.")
+    ] = False,
     is_json: JsonOption = False,
     timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S,
 ) -> None:
@@ -65,13 +69,15 @@ def run_evaluate(
         assert request.initial_weights is not None
         source_id = find_exported_run(bundle, request.initial_weights)
         request.settings, request.is_queued = replace(request.settings, weights_run_id=source_id), True
+        confirm_loss_of_continuation(operator, is_confirmed)
         submit_run(operator, request, bundle)
         run_id = request.run_id.hex()
         print_lines(f"If this command ends early, `gpsl run metrics --run {run_id}` shows the result later.")
         try:
             follow_run(operator, run_id, None)
-        except GpslError:
-            _stop_failed_evaluation(operator, run_id)
+        except GpslError as error:
+            if reason := _stop_failed_evaluation(operator, run_id):
+                raise GpslError(f"the evaluation failed, and is stopped: {reason}") from error
             raise
     run = select_run(call_leader(operator, api.ListRuns(), api.RunList).runs, run_id)
     if run.evaluation is None:
@@ -82,11 +88,33 @@ def run_evaluate(
     print_evaluation(run.run_id, run.evaluation, names, is_json)
 
 
-def _stop_failed_evaluation(operator: "Operator", run_id: str) -> None:
-    """An evaluation that an error has paused would hold the queue, and has no progress to keep."""
+def confirm_loss_of_continuation(operator: "Operator", is_confirmed: bool) -> None:
+    """Warn if the evaluation would follow a run that can be continued. In a terminal, also ask."""
+    from gpsl.protocol import operator_messages as api
+
+    current = call_leader(operator, api.GetStatus(), api.ReplicaStatus).run
+    run_list = call_leader(operator, api.ListRuns(), api.RunList)
+    if not (runs := [*run_list.runs, *run_list.queued_runs]) or runs[-1].settings.is_evaluation:
+        return
+    run_id = runs[-1].run_id.hex()
+    if current and current.run_id == run_id and current.is_stopped:
+        return
+    print_lines(
+        f"warning: once this evaluation starts, `gpsl run continue` can no longer extend run "
+        f"{format_run_label(run_id, runs[-1].settings.name)}. Its export, metrics and audit remain.",
+        to_stderr=True,
+    )
+    if not is_confirmed and sys.stdin and sys.stdin.isatty() and sys.stderr.isatty():
+        typer.confirm("Evaluate anyway?", abort=True, err=True)
+
+
+def _stop_failed_evaluation(operator: "Operator", run_id: str) -> str:
+    """Stop the evaluation if an error has paused it, since it would hold the queue. Return that error."""
     from gpsl.processes import run_event_loop
     from gpsl.protocol import operator_messages as api
 
     status = run_event_loop(operator.get_leader_status())
     if status and status.run and status.run.run_id == run_id and status.run.error:
         call_leader(operator, api.StopRun(run_id=run_id), api.Done)
+        return status.run.error
+    return ""

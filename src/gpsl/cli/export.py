@@ -15,7 +15,7 @@ from gpsl.cli.common import (
     load_operator,
     print_lines,
     resolve_output_file,
-    select_started_run,
+    select_trained_run,
 )
 from gpsl.cli.export_records import record_export
 from gpsl.cli.metrics import fetch_evaluations
@@ -27,7 +27,6 @@ if TYPE_CHECKING:
     from gpsl.ledger.commands import RecordEvaluation
     from gpsl.ledger.run_state import Checkpoint
     from gpsl.ledger.state import PastRun
-    from gpsl.protocol.operator_messages import RunList
 
 
 def run_export(
@@ -118,7 +117,7 @@ async def fetch_state(
     from gpsl.deployment.operator import RequestFailedError
     from gpsl.protocol import operator_messages as api
 
-    run = _select_trained_run(await operator.call_leader(api.ListRuns(), api.RunList), run_prefix)
+    run = select_trained_run(await operator.call_leader(api.ListRuns(), api.RunList), run_prefix)
     checkpoint = _select_checkpoint(run, step)
     if step is None:
         with contextlib.suppress(RequestFailedError):  # It is a past run, or the leader's copy is corrupt.
@@ -139,7 +138,7 @@ def _find_best_step(operator: "Operator", run_prefix: str, metric: str) -> tuple
     from gpsl.protocol import operator_messages as api
 
     goal = MetricGoal.parse(metric)
-    run = _select_trained_run(call_leader(operator, api.ListRuns(), api.RunList), run_prefix)
+    run = select_trained_run(call_leader(operator, api.ListRuns(), api.RunList), run_prefix)
     kept_steps = {checkpoint.step for checkpoint in run.checkpoints}
     evaluations = {e.step: e for e in fetch_evaluations(operator, run.run_id, is_single_code=True)}
     candidates = [e for _, e in sorted(evaluations.items()) if goal.get_score(e) is not None]
@@ -198,12 +197,6 @@ def _find_best_step(operator: "Operator", run_prefix: str, metric: str) -> tuple
             to_stderr=True,
         )
     return run.run_id.hex(), best.step
-
-
-def _select_trained_run(run_list: "RunList", prefix: str) -> "PastRun":
-    """The default is the last run that `gpsl evaluate` has not started."""
-    trained_ids = [run.run_id.hex() for run in run_list.runs if not run.settings.is_evaluation]
-    return select_started_run(run_list, prefix or next(reversed(trained_ids), ""))
 
 
 def _select_checkpoint(run: "PastRun", step: int | None) -> "Checkpoint":

@@ -17,7 +17,7 @@ from gpsl.cli.common import (
     load_operator,
     print_json,
     print_lines,
-    select_started_run,
+    select_trained_run,
 )
 from gpsl.errors import GpslError
 
@@ -44,7 +44,7 @@ def show_metrics(
 
     operator = load_operator(bundle, timeout_s)
     run_list = call_leader(operator, api.ListRuns(), api.RunList)
-    run = select_started_run(run_list, run_prefix, allows_deleted=True) if run_list.runs else None
+    run = select_trained_run(run_list, run_prefix, allows_deleted=True) if run_list.runs else None
     if run is None or (evaluation := run.evaluation) is None:
         raise GpslError(
             "there is no validation result yet; a Task with load_validation_dataset is evaluated "

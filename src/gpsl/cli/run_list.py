@@ -21,6 +21,10 @@ from gpsl.errors import ConfigurationError
 
 if TYPE_CHECKING:
     from gpsl.ledger.state import PastRun
+    from gpsl.protocol.operator_messages import LeaderStatus, RunStatus
+
+MIN_DELETED_PREFIX_LENGTH = 8
+"""A shorter argument may be a name that no run has, such as "b", and would match another run's id."""
 
 
 def list_runs(
@@ -35,7 +39,8 @@ def list_runs(
     operator = load_operator(bundle, timeout_s)
     while True:  # A queued run may start between the two requests.
         run_list = call_leader(operator, api.ListRuns(), api.RunList)
-        current = call_leader(operator, api.GetStatus(), api.ReplicaStatus).run
+        status = call_leader(operator, api.GetStatus(), api.ReplicaStatus)
+        current = status.run
         if not (current and run_list.runs) or current.run_id == run_list.runs[-1].run_id.hex():
             break
     phases: dict[str, str] = {run.run_id.hex(): "queued" for run in run_list.queued_runs}
@@ -45,11 +50,15 @@ def list_runs(
         for run in (*run_list.runs, *run_list.queued_runs)
         if includes_deleted or not run.is_deleted
     ]
+    problems = {current.run_id: _find_problem(current, status.leader)} if current else {}
     if is_json:
-        print_json(rows)
+        print_json([row | {"problem": problems.get(str(row["run_id"]))} for row in rows])
     else:
         cells = [["-" if value is None else str(value) for value in row.values()] for row in rows]
         print_lines(*format_table([["NAME", "ID", "PHASE", "STEPS", "KIND", "TASK"], *cells]))
+        if current and (problem := problems[current.run_id]):
+            label = format_run_label(current.run_id, current.name)
+            print_lines(f"Run {label} cannot proceed; see `gpsl status`: {problem}")
 
 
 def delete_run(
@@ -65,6 +74,11 @@ def delete_run(
     operator = load_operator(bundle, timeout_s)
     run_list = call_leader(operator, api.ListRuns(), api.RunList)
     run = select_run([*run_list.runs, *run_list.queued_runs], run_prefix)
+    if run.settings.name != run_prefix and len(run_prefix) < MIN_DELETED_PREFIX_LENGTH:
+        raise ConfigurationError(
+            f"no run has the name {run_prefix!r}; to delete by id, pass at least "
+            f"{MIN_DELETED_PREFIX_LENGTH} characters of it"
+        )
     call_leader(operator, api.DeleteRun(run.run_id, run in run_list.queued_runs), api.Done)
     label = format_run_label(run.run_id.hex(), run.settings.name)
     if run in run_list.queued_runs:
@@ -72,6 +86,18 @@ def delete_run(
     else:
         deleted = "model states and the Task package" if run.settings.package else "model states"
         print_lines(f"Deleted the {deleted} of run {label}. Its audit and its metrics remain.")
+
+
+def _find_problem(run: "RunStatus", leader: "LeaderStatus | None") -> str | None:
+    """Return why the current run, and so the queue, does not advance."""
+    if run.is_stopped or run.phase == "finished":
+        return None
+    if run.error or leader is None:
+        return run.error or None
+    for name in (awaited.client for awaited in leader.awaited):
+        if name in leader.client_problems:
+            return f"client {name}: {leader.client_problems[name]}"
+    return leader.blocked_reason or None
 
 
 def _describe_run(run: "PastRun", phase: str | None) -> dict[str, object]:

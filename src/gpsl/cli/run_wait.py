@@ -17,6 +17,7 @@ from gpsl.cli.common import (
     select_run,
 )
 from gpsl.cli.status import (
+    format_client_problems,
     format_delay,
     format_epoch_losses,
     format_losses,
@@ -124,7 +125,10 @@ def follow_run(operator: "Operator", run_id: str, step: int | None) -> None:
                 print_lines(*format_validation_skips(run), to_stderr=True)
         if time.monotonic() >= next_progress_at:
             next_progress_at = time.monotonic() + PROGRESS_INTERVAL_S
-            print_lines(format_progress(run) if run else "no run", *(format_delay(leader) if leader else ()))
+            delays = [*format_delay(leader), *format_client_problems(leader)] if leader else []
+            print_lines(format_progress(run) if run else "no run", *delays)
+            if run and run.phase == "paused" and run.run_id != run_id:
+                print_lines("It holds the queue until `gpsl run resume` or `gpsl run stop`.")
             if status.problem:
                 print_lines(f"Replica {status.replica_id} leads: {status.problem}")
         time.sleep(POLL_INTERVAL_S)

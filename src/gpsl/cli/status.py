@@ -112,8 +112,7 @@ def format_status(
         yield from _format_prefetch(leader)
         yield from format_delay(leader)
         yield from _format_slow_clients(leader)
-        problems = [f"{name}: {detail}" for name, detail in leader.client_problems.items()]
-        yield from _format_items("Client problems", problems)
+        yield from format_client_problems(leader)
     yield from _format_drops(newest.run)
 
 
@@ -168,6 +167,11 @@ def format_delay(leader: "LeaderStatus") -> Iterator[str]:
         yield f"The trainer has been in one operation for {leader.trainer_busy_s:.0f} s."
     if leader.is_evaluating:
         yield "An evaluation is pending."
+
+
+def format_client_problems(leader: "LeaderStatus") -> Iterator[str]:
+    problems = [f"{name}: {detail}" for name, detail in leader.client_problems.items()]
+    yield from _format_items("Client problems", problems)
 
 
 def describe_loss(loss: "GuardedLoss") -> list[str]:

@@ -31,6 +31,11 @@ def plan_continuation(
     run: RunState | None, request: api.ContinueRun, revoked_clients: Collection[int] = ()
 ) -> ContinueRun:
     """Raise `GpslError` if the run cannot continue so."""
+    if run and run.settings.is_evaluation:
+        raise GpslError(
+            "no run can continue, because `gpsl evaluate` started the current one; to train an earlier "
+            "model further, pass its export to `gpsl run start --initial-weights`"
+        )
     if run is None or run.epoch is None or run.is_stopped:
         raise GpslError("no run can continue: it must have opened an epoch, and must not be stopped")
     if not (run.is_paused or run.is_finished):

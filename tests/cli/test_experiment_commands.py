@@ -1,0 +1,124 @@
+"""What `gpsl evaluate`, `run list`, `run wait`, `run metrics` and `run delete` tell and protect."""
+
+import json
+import sys
+from unittest import mock
+
+import pytest
+import typer
+
+from gpsl.cli import run_wait
+from gpsl.cli.evaluate import confirm_loss_of_continuation
+from gpsl.errors import GpslError
+from gpsl.ledger.commands import RecordEvaluation
+from gpsl.ledger.run_state import RunState
+from gpsl.ledger.state import PastRun
+from gpsl.protocol import operator_messages as api
+from gpsl.replica.coordinator.operator.continuation import plan_continuation
+from gpsl.settings import RunSettings
+from tests.cli.harness import run_gpsl
+from tests.cli.test_run_wait import build_operator, build_status
+
+TRAINING = PastRun(b"\xbb" * 16, RunSettings(name="first"), 1, [], RecordEvaluation(9, 8, {}, [], []))
+EVALUATION = PastRun(
+    b"\xcc" * 16, RunSettings().disable_training(), 2, [], RecordEvaluation(0, 8, {}, [], [])
+)
+PROBLEM = "its host lacks the Python module 'pydicom'"
+
+
+class FakeOperator:
+    """Answers for a cluster whose current run is the last of `runs`."""
+
+    def __init__(self, *runs, queued_runs=()):
+        self.status, self.requests = build_status(runs[-1].run_id.hex()), []
+        self._run_list = api.RunList(list(runs), list(queued_runs))
+
+    async def call_leader(self, request, reply_type):
+        self.requests.append(request)
+        return {api.ReplicaStatus: self.status, api.RunList: self._run_list}.get(reply_type)
+
+    def run_command(self, *arguments, exit_code=0):
+        with (
+            mock.patch("gpsl.cli.run_list.load_operator", return_value=self),
+            mock.patch("gpsl.cli.metrics.load_operator", return_value=self),
+            mock.patch("gpsl.cli.metrics.fetch_clients", return_value={}),
+        ):
+            return run_gpsl("run", *arguments, "--bundle", "unused", exit_code=exit_code)
+
+
+def add_failing_client(status):
+    status.leader = mock.Mock(
+        client_problems={"north": PROBLEM},
+        awaited=[api.AwaitedClient("north", 5.0)],
+        awaited_count=1,
+        timed_out_clients=[],
+        **dict.fromkeys(
+            ("resumes_at", "blocked_reason", "guarded_loss", "commit_age_s", "trainer_busy_s"), 0
+        ),
+    )
+
+
+def test_evaluation_warns_only_after_a_run_that_can_continue(capsys):
+    (stopped := FakeOperator(TRAINING)).status.run.is_stopped = True
+    for operator in (
+        stopped,
+        FakeOperator(TRAINING, EVALUATION),
+        FakeOperator(TRAINING, queued_runs=[EVALUATION]),
+    ):
+        confirm_loss_of_continuation(operator, False)
+    assert capsys.readouterr().err == ""
+    for operator in (FakeOperator(TRAINING), FakeOperator(EVALUATION, queued_runs=[TRAINING])):
+        confirm_loss_of_continuation(operator, False)
+        assert f"can no longer extend run {'bb' * 16} (first)" in capsys.readouterr().err
+
+
+def test_evaluation_asks_in_a_terminal_unless_it_is_confirmed():
+    with (
+        mock.patch.object(sys, "stdin"),
+        mock.patch.object(sys.stderr, "isatty", return_value=True),
+        mock.patch.object(typer, "confirm", side_effect=typer.Abort),
+    ):
+        confirm_loss_of_continuation(FakeOperator(TRAINING), True)
+        with pytest.raises(typer.Abort):
+            confirm_loss_of_continuation(FakeOperator(TRAINING), False)
+
+
+def test_continuation_after_an_evaluation_names_the_cause():
+    run = RunState(EVALUATION.run_id, EVALUATION.settings, 0, None, None, b"")
+    with pytest.raises(GpslError, match=r"`gpsl evaluate` started .* --initial-weights"):
+        plan_continuation(run, api.ContinueRun(bytes(16), 3, None, None), [])
+
+
+def test_metrics_default_to_the_run_that_export_selects():
+    result = FakeOperator(TRAINING, EVALUATION).run_command("metrics", "--json")
+    assert json.loads(result.stdout)["run_id"] == TRAINING.run_id.hex()
+
+
+def test_list_names_what_holds_the_queue():
+    def list_problems():
+        return [run["problem"] for run in json.loads(operator.run_command("list", "--json").stdout)]
+
+    operator = FakeOperator(TRAINING, queued_runs=[EVALUATION])
+    assert list_problems() == [None, None]
+    add_failing_client(operator.status)
+    assert list_problems() == [f"client north: {PROBLEM}", None]
+    operator.status.run.error = "ValueError: wrong shape"
+    assert "ValueError: wrong shape" in operator.run_command("list").stdout
+
+
+def test_wait_names_the_problems_of_clients(capsys, monkeypatch):
+    monkeypatch.setattr(run_wait, "PROGRESS_INTERVAL_S", 0.0)
+    status, final_status = build_status("01"), build_status("01")
+    add_failing_client(status)
+    final_status.run.committed_steps = 3
+    run_wait.follow_run(build_operator([status, final_status], []), "01", 3)
+    assert f"north: {PROBLEM}" in capsys.readouterr().out
+
+
+def test_delete_does_not_take_an_unknown_name_for_an_id_prefix():
+    operator = FakeOperator(TRAINING, EVALUATION)
+    assert "no run has the name 'b'" in operator.run_command("delete", "b", exit_code=1).stderr
+    assert operator.requests == [api.ListRuns()]
+    for selector in ("first", "bbbbbbbb"):
+        operator.run_command("delete", selector)
+        assert operator.requests[-1] == api.DeleteRun(TRAINING.run_id, False)
