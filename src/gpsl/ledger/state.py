@@ -149,9 +149,9 @@ class ClusterState(msgspec.Struct):
         )
         if previous is None:
             return Effects()
-        # The Task of an evaluation need not load the training data.
-        sample_counts = {} if previous.settings.is_evaluation else previous.max_sample_counts
-        run.earlier_max_sample_counts = previous.earlier_max_sample_counts | sample_counts
+        run.earlier_max_sample_counts = previous.earlier_max_sample_counts | previous.max_sample_counts
+        if previous.settings.is_evaluation and previous.epoch and not any(previous.max_sample_counts.values()):
+            run.earlier_max_sample_counts = previous.earlier_max_sample_counts  # It loaded no training data.
         run.split_summaries = dict(previous.split_summaries)
         if predecessor is None:
             # Earlier releases counted a run that had lost its pool as finished.
