@@ -10,9 +10,9 @@ import typer
 from gpsl.cli import run_wait
 from gpsl.cli.evaluate import confirm_loss_of_continuation
 from gpsl.errors import GpslError
-from gpsl.ledger.commands import RecordEvaluation
+from gpsl.ledger.commands import RecordEvaluation, StartRun
 from gpsl.ledger.run_state import RunState
-from gpsl.ledger.state import PastRun
+from gpsl.ledger.state import ClusterState, PastRun
 from gpsl.protocol import operator_messages as api
 from gpsl.replica.coordinator.operator.continuation import plan_continuation
 from gpsl.settings import RunSettings
@@ -87,6 +87,14 @@ def test_continuation_after_an_evaluation_names_the_cause():
     run = RunState(EVALUATION.run_id, EVALUATION.settings, 0, None, None, b"")
     with pytest.raises(GpslError, match=r"`gpsl evaluate` started .* --initial-weights"):
         plan_continuation(run, api.ContinueRun(bytes(16), 3, None, None), [])
+
+
+def test_evaluation_without_training_data_keeps_the_known_sample_counts():
+    state = ClusterState(run=RunState(EVALUATION.run_id, EVALUATION.settings, 0, None, None, b""))
+    state.run.earlier_max_sample_counts, state.run.max_sample_counts = {0: 50}, {0: 0, 1: 0}
+    state.run.is_stopped, state.run.epoch = True, mock.Mock(index=1)
+    state.apply_command(StartRun(bytes(16), RunSettings()), b"")
+    assert state.run.earlier_max_sample_counts == {0: 50}
 
 
 def test_metrics_default_to_the_run_that_export_selects():

@@ -44,6 +44,7 @@ def test_package_omits_bundles_and_generated_files(task_directory, tmp_path):
     write_files(
         task_directory, dict.fromkeys([".env", ".git/x", "study/__pycache__/x", "env/pyvenv.cfg"], "x")
     )
+    write_files(task_directory, dict.fromkeys(["state/north/masking-key", "state/north/records/x"], "x"))
     assert pack_directory(task_directory, TASK_NAME).archive == expected.archive
     write_files(target := tmp_path / "target", {"earlier_task.py": ""})
     extract_archive(expected.archive, target)
@@ -56,6 +57,7 @@ def test_package_omits_bundles_and_generated_files(task_directory, tmp_path):
     [
         (lambda path: path.write_bytes(b"notes\n" + ISSUER.key_pem), "private key"),
         (lambda path: path.with_suffix(".P12").touch(), "private key"),
+        (lambda path: path.with_name("key.pem.gz").touch(), "private key"),
         (lambda path: shutil.make_archive(path, "gztar", path.parent / "bundles"), "private key"),
         (lambda path: shutil.make_archive(path, "zip", path.parent / "bundles"), "private key"),
         (lambda path: path.symlink_to("study/task.py"), "link"),

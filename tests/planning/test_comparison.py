@@ -134,3 +134,10 @@ def test_runs_without_a_common_sample_are_refused():
 def test_evaluation_succeeds_if_its_samples_cannot_be_stored(options, reason):
     run, results, _ = evaluate_scores("a", [range(50)], **options)
     assert results is None and reason in run.evaluation.samples_problem and "loss" in run.evaluation.metrics
+
+
+def test_validation_samples_rank_the_clients_if_none_has_a_training_sample():
+    sides = [evaluate_scores(name, [range(150), range(150, 250), range(250, 300)]) for name in "ab"]
+    for side in sides:
+        side.run.max_sample_counts.clear()
+    assert compare_evaluations(*sides).smallest_clients.clients == [2]

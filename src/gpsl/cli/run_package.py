@@ -59,7 +59,8 @@ def pack_task(task_dir: Path, settings: "RunSettings") -> bytes:
     print_lines(f"Packed {packed.file_count:,} files of {task_dir} into {len(packed.archive):,} bytes.")
     if omitted := packed.omitted_directories:
         print_lines(
-            f"note: omitted {len(omitted):,} bundles or virtual environments, such as {omitted[0]}",
+            f"note: omitted {len(omitted):,} bundles, state directories or virtual environments, "
+            f"such as {omitted[0]}",
             to_stderr=True,
         )
     return packed.archive

@@ -150,7 +150,11 @@ class ClusterState(msgspec.Struct):
         if previous is None:
             return Effects()
         run.earlier_max_sample_counts = previous.earlier_max_sample_counts | previous.max_sample_counts
-        if previous.settings.is_evaluation and previous.epoch and not any(previous.max_sample_counts.values()):
+        if (
+            previous.settings.is_evaluation
+            and previous.epoch
+            and not any(previous.max_sample_counts.values())
+        ):
             run.earlier_max_sample_counts = previous.earlier_max_sample_counts  # It loaded no training data.
         run.split_summaries = dict(previous.split_summaries)
         if predecessor is None:

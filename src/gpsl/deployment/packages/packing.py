@@ -1,7 +1,7 @@
 """Packs the directory of `gpsl run start --task-dir`.
 
-Hidden files, bytecode, virtual environments and bundles are omitted. A link, a special file or a private key
-outside a bundle is an error.
+Hidden files, bytecode, virtual environments, bundles and clients' state directories are omitted. A link, a
+special file or any other private key is an error.
 """
 
 import contextlib
@@ -17,9 +17,12 @@ from typing import NamedTuple
 from gpsl.deployment.bundle import BUNDLE_FILE_NAME
 from gpsl.deployment.packages.archive import PackageError, check_package_size, encode_archive
 from gpsl.settings import split_task_name
+from gpsl.transport.key_agreement import KEY_FILE_NAME
 
-_OMITTED_DIRECTORY_MARKERS = BUNDLE_FILE_NAME, "pyvenv.cfg"
-_KEY_FILE_NAME = re.compile(r"(.*-)?key\.pem|.*\.(key|p12|pfx)", re.IGNORECASE)
+_OMITTED_DIRECTORY_MARKERS = BUNDLE_FILE_NAME, KEY_FILE_NAME, "pyvenv.cfg"
+_KEY_NAME_PATTERN = re.compile(
+    rf"((.*-)?key\.pem|.*\.(key|p12|pfx)|{KEY_FILE_NAME})(\.(gz|bz2|xz|zst))?", re.IGNORECASE
+)
 _PEM_PRIVATE_KEY = re.compile(rb"-----BEGIN [A-Z0-9 ]{0,32}PRIVATE KEY")
 
 
@@ -27,7 +30,7 @@ class PackedDirectory(NamedTuple):
     archive: bytes
     file_count: int
     omitted_directories: list[str]
-    """The bundles and virtual environments."""
+    """The bundles, state directories and virtual environments."""
 
 
 def pack_directory(directory: Path, task_name: str) -> PackedDirectory:
@@ -51,7 +54,9 @@ def _list_files(root: Path) -> tuple[list[Path], list[str]]:
     for directory in directories:
         if any((directory / marker).exists() for marker in _OMITTED_DIRECTORY_MARKERS):
             if directory == root:
-                raise PackageError(f"--task-dir {root} is a bundle or a virtual environment")
+                raise PackageError(
+                    f"--task-dir {root} is a bundle, a state directory or a virtual environment"
+                )
             omitted_directories.append(directory.relative_to(root).as_posix())
             continue
         for path in sorted(directory.iterdir()):
@@ -71,7 +76,7 @@ def _list_files(root: Path) -> tuple[list[Path], list[str]]:
 def _read_file(path: Path) -> bytes:
     content = path.read_bytes()
     names = (PurePosixPath(name).name for name in (path.name, *_list_archived_names(content)))
-    if any(map(_KEY_FILE_NAME.fullmatch, names)) or _PEM_PRIVATE_KEY.search(content):
+    if any(map(_KEY_NAME_PATTERN.fullmatch, names)) or _PEM_PRIVATE_KEY.search(content):
         raise PackageError(
             f"--task-dir: {path} contains a private key, which every clinic would receive; move it elsewhere"
         )

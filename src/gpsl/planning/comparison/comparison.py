@@ -31,7 +31,7 @@ class SubsetComparison(msgspec.Struct):
 class Comparison(NamedTuple):
     pooled: SubsetComparison
     smallest_clients: SubsetComparison
-    """The tenth of `pooled.clients` with the fewest training samples."""
+    """The tenth of `pooled.clients` with the fewest training samples, or without any, common samples."""
     task_problems: list[str]
 
 
@@ -43,7 +43,9 @@ def compare_evaluations(first: ComparedRun, second: ComparedRun) -> Comparison:
             "differently, both datasets need the same sample ids"
         )
     sizes = {c: max(side.run.max_sample_counts.get(c, 0) for side in (first, second)) for c in clients}
-    ranked_clients = sorted([c for c in clients if sizes[c]] or clients, key=sizes.__getitem__)
+    if not any(sizes.values()):
+        sizes = dict(enumerate(np.bincount(pairs.clients).tolist()))
+    ranked_clients = sorted([c for c in clients if sizes[c]], key=sizes.__getitem__)
     smallest = sorted(ranked_clients[: max(1, int(len(ranked_clients) * SMALLEST_CLIENT_FRACTION))])
     masks = [np.isin(pairs.clients, subset) for subset in (clients, smallest)]
     with WorkerPool(2) as pool:
