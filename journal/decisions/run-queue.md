@@ -44,7 +44,7 @@ windows, and the initial weights of a run that was stopped before its initializa
 | `max_steps = 0` | The Task sees that value, and a scheduler with 0 total steps raises. The run would be finished before its evaluation, and a finished run waits only 45 s for a disconnected clinic, even outside that clinic's hours. |
 | **A run with `is_evaluation`, which its `RecordEvaluation` ends** | Chosen. The evaluation is a required one, as with early stopping: it covers exactly the clients that have not departed. |
 
-The cost is that the previous run can no longer be continued, and that clients list their training data.
+The cost is that the previous run can no longer be continued, and that clients list their training data. A [trial](../bugs/experiments-user-trial.md) has what followed.
 
 Two effects on the split history were found by reading, and have tests:
 
