@@ -290,7 +290,8 @@ class Prefetcher:
             leader.reports.hold_outlier(window, client, failure.outlier, now)
         elif failure.burst_size and leader.reports.classify_burst(window, client, failure, now):
             self._accepted_bursts[client] = failure
-            self._uploads.accept_burst(upload)
+            if self._uploads.accept_burst(upload):
+                leader.membership.timers.record_progress(client)
 
     def _report_unreadable_rows(self, window: Window, client: int) -> None:
         assert self._leader.pipeline

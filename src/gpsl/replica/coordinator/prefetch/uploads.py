@@ -20,6 +20,7 @@ from gpsl.protocol import client_messages as wire
 from gpsl.replica.coordinator.environment import Environment
 from gpsl.replica.coordinator.membership.sessions import Sessions
 from gpsl.replica.coordinator.prefetch.copier import RowCopier
+from gpsl.replica.coordinator.prefetch.intervals import IntervalSet
 from gpsl.replica.coordinator.prefetch.lead import Target
 from gpsl.replica.coordinator.prefetch.store import RowStore, Transfer, TransferEvent
 from gpsl.replica.coordinator.prefetch.stored_rows import BlockRun
@@ -53,8 +54,8 @@ class _Session:
     retry_time: float = 0.0
     has_failed_required_rows: bool = False
     """If so, the client gets no other requests until it has supplied one of them."""
-    accepted_burst: BlockRun | None = None
-    """The blocks of a failed request whose burst of unreadable samples is no outage."""
+    accepted_bursts: dict[Stream, IntervalSet] = dataclasses.field(default_factory=dict)
+    """The blocks of the failed requests whose burst of unreadable samples is no outage, until they arrive."""
 
 
 class UploadScheduler:
@@ -101,14 +102,21 @@ class UploadScheduler:
             interval_s = wire.get_heartbeat_interval_s(self._run.settings.cluster.departure_timeout_s)
             session.retry_time = self._environment.get_time() + interval_s
             self._waiting_clients.add(transfer.stream.key.client)
+        elif transfer.has_ended and (accepted := session.accepted_bursts.get(transfer.stream)):
+            accepted.remove_interval(transfer.destination.start, transfer.destination.stop)
         if is_required and (has_failed or not session.retry_time):
             session.has_failed_required_rows = has_failed
         return upload
 
-    def accept_burst(self, upload: OpenUpload) -> None:
-        transfer, _, session = upload
-        session.accepted_burst = BlockRun(transfer.stream, transfer.next_block, transfer.destination.stop)
+    def accept_burst(self, upload: OpenUpload) -> bool:
+        """Repeat the request at once, with `accepts_bursts`. Return False if it was accepted before."""
+        (transfer, _, session), blocks = upload, upload.transfer.destination
+        accepted = session.accepted_bursts.setdefault(transfer.stream, IntervalSet())
+        if accepted.contains_interval(blocks.start, blocks.stop):
+            return False
+        accepted.add_interval(blocks.start, blocks.stop)
         session.retry_time = 0.0
+        return True
 
     def take_retrying_clients(self) -> set[int]:
         """Return the clients whose wait after a failed request has ended since the last call."""
@@ -217,7 +225,7 @@ class UploadScheduler:
         session.transfers.add(transfer)
         session.required_count += is_required
         session.ahead_count += not is_required
-        first_rank, burst = start * block_format.row_count, session.accepted_burst
+        first_rank, accepted = start * block_format.row_count, session.accepted_bursts.get(stream)
         request = wire.RowRequest(
             transfer.transfer_id,
             weights.version,
@@ -231,7 +239,7 @@ class UploadScheduler:
             wire.needs_pacing(
                 len(self._sessions), len(self._sessions) * (stop - start) * stream.file.block_bytes
             ),
-            accepts_bursts=bool(burst and burst.stream is stream and burst.start <= start < burst.stop),
+            accepts_bursts=bool(accepted and accepted.list_intervals(start, stop)),
         )
         batches = self._batches[gateway]
         has_weights = self._sent_digests.get(gateway) == weights.digest
