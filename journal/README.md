@@ -69,6 +69,9 @@ figures can be out of date. The [manual](../docs/README.md) describes the presen
 - [What the rules of 0.5.0 cost](decisions/cost-of-the-rules.md)
 - [The software's share of an exact step](decisions/exact-step.md)
 - [Connections select BBR, and exchange padding once](decisions/slow-start.md)
+- [A replayed step in one native call](decisions/native-step.md)
+- [The time and CPU cost of the reference epoch](decisions/reference-cost.md)
+- [Figures that the manual no longer has](decisions/earlier-figures.md)
 
 ## Tasks and training state
 
@@ -130,15 +133,22 @@ figures can be out of date. The [manual](../docs/README.md) describes the presen
 - [Tests that earlier fixes had weakened](decisions/weakened-tests.md)
 - [A window has one state machine](decisions/window-state-machine.md)
 - [Rewriting the manual, and trying it as a new user](decisions/manual.md)
-- [Figures that the manual no longer has](decisions/earlier-figures.md)
 
 ## Prefetch
 
 - [The row store](decisions/row-store.md)
 - [The first row store was reverted](decisions/row-store-reverted.md). **Superseded** by [row-store](decisions/row-store.md).
 - [No moment needs every client](decisions/offline-clients.md)
+- [A client's side of prefetch](decisions/uploaded-rows.md)
+- [Faults of the row store](decisions/row-store-faults.md)
+- [The row store's speed](decisions/row-store-speed.md)
+- [Prefetch with thousands of clients](decisions/prefetch-at-scale.md)
+- [A frozen X-ray model](decisions/frozen-xray.md)
 
 ## Fleet
 
 - [An extensible client protocol](decisions/extensible-protocol.md)
 - [Task delivery and clinic policies](decisions/task-delivery.md)
+- [A clinic's hours and storage rule are in the ledger](decisions/clinic-policy-in-the-ledger.md)
+- [The run queue, deletion, and evaluation as a run](decisions/run-queue.md)
+- [Comparing two runs on the clinics' data](decisions/run-comparison.md)
