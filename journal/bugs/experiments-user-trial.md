@@ -41,6 +41,9 @@ An evaluation without training data would also have set every client's last know
 The first fix ignored the counts of every evaluation. The simulation's checker refused that in 2 of 12 seeds, because a known count became unknown.
 Now only an evaluation in which all counts are 0 is ignored.
 
+Afterwards, an evaluation with empty training datasets, a frozen half, `OneCycleLR` and a killed leader equalled the reference (loss 0.9209), and the next run
+validated all 688 samples. The simulation of evaluations under random faults passed 113 seeds. Image datasets and installed Tasks were not part of the trial.
+
 ## What remains
 
 **`evaluate` still ends the previous run's continuation.** The command now warns before it submits, and asks in a terminal. It does not refuse without one,
