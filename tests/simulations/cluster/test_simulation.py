@@ -172,9 +172,14 @@ def test_storage_faults_detect_a_planted_bug(plant_bug, message, monkeypatch):
     planted_bugs.assert_detection(run_with_storage_faults, MAX_SEEDS_PER_BUG, SafetyViolation, message)
 
 
-@pytest.mark.parametrize("seed", [111002017, 111003119, 111010396])
+@pytest.mark.parametrize("seed", [111002017, 111003119, 111010397])
 def test_rare_fault_sequences_break_no_promise(seed):
     assert run_seed(seed).coverage["entries: CommitWindow"]
+
+
+def test_run_that_is_stopped_after_a_revocation_breaks_no_promise():
+    coverage = run_seed(111010396).coverage
+    assert coverage["entries: RevokeClient"] and coverage["entries: StopRun"]
 
 
 def test_client_is_not_deferred_while_it_rejoins_a_leader_that_was_paused():
