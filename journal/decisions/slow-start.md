@@ -21,17 +21,19 @@ Rejected without a measurement:
 - Padding when a session opens. Every failover would begin with 350 MB. Connections outlast leaders, so the exchange follows the
   connection's `Hello`, four at a time in each gateway.
 
-**Whole cluster.** `benchmarks/tcp_step.py --clients 12 --steps 100`, on 32 cores with a load average of 28 to 60 from other work. Each
-figure is the mean of the 15 late steps that had the client with 80 ms. It includes the changes of [exact-step.md](exact-step.md).
+**Whole cluster.** `benchmarks/tcp_step.py --steps 120` with 16 clients, on an idle machine. Each figure is the mean of the 14 late steps that had
+the client with 80 ms. The script's seed is fixed. The figures include the changes of [exact-step.md](exact-step.md).
 
 | | Step in ms | Ratio to 160 ms | Target |
 | --- | --- | --- | --- |
-| 30b5bc1 | 367, 399, 379 | 2.3 to 2.5 | |
-| Default settings | 259, 260, 262 | 1.62 to 1.64 | 1.5 |
-| With the sysctl | 256 | 1.60 | 1.3 |
+| 30b5bc1, one run | 369 | 2.31 | |
+| Default settings | 220, 220, 218 | 1.36 to 1.38 | 1.5: met |
+| With the sysctl | 215, 211, 213 | 1.32 to 1.34 | 1.3: missed by 5 ms |
 
-The default is now as fast as the sysctl, but neither target was reached in these runs. The remaining 100 ms were not divided by
-measurement. They include the key's round trip, which is about 28 ms for the nearest of only four participants, and software time on an overloaded machine.
+With a load average of 28 to 60, 12 clients had taken 367 to 399 ms at 30b5bc1, and 256 to 262 with or without the sysctl.
+
+The largest remaining part is the key's round trip. It averaged 29 ms in a traced run with 8 clients, because the holder is the nearest of only four participants.
+The nearest of the reference's 168 is at 10 ms, which by arithmetic gives a ratio of 1.2. That was not measured through kernel TCP.
 
 **Limits.** An unprivileged process cannot load the `tcp_bbr` module. A host without it keeps the delay in its own direction, which
 `gpsl client --check` reports and `network.slow_start_after_idle` models for both directions. Loss, and a shared narrow link, were not tested.
