@@ -16,4 +16,4 @@ A sweep of 11,000 fresh seeds flagged four. Three came from the simulation itsel
 still fails. 111002017, 111003119 and 111010870 do. 111010396 does not, and 111003119 alone now guards their common fix.
 
 Later ledger entries shifted the random faults of 111010396: its operator now stops the run before the first commit, and no promise is broken.
-It still runs, with that as its expected outcome, and the next seed took its place among those that must commit.
+It still runs, with that as its expected outcome, and 111010398 took its place among those that must commit (111010397 draws a stop too).
