@@ -49,9 +49,6 @@ class XraySettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """The values that a clinic sends for each 2 x 2 patch at the cut. ResNet-18's layer1 has 256.
     Off by default because it adds two layers to timm's model, and costs a short run accuracy. Use it for
     thousands of steps on slow links. See journal/decisions/xray-bytes.md."""
-    whiten_bottleneck: bool = False
-    """Gives the bottleneck's channels a mean of 0 and equal variances, so that the decoder learns to use the
-    weak ones. Off because a trainable encoder learns its own scales. See journal/decisions/frozen-xray.md."""
     freeze_client_layers: bool = False
     """Keeps the pretrained weights of the clinics' layers, so that clinics can upload ahead and be offline.
     Off because it costs accuracy at a late cut. See journal/decisions/frozen-xray.md."""
@@ -92,7 +89,7 @@ def draw_noise_images(count: int = 16, size: int = 96) -> torch.Tensor:
 
 
 @torch.no_grad()
-def insert_bottleneck(model: torch.nn.Module, cut: str, channel_count: int, is_whitened: bool) -> None:
+def insert_bottleneck(model: torch.nn.Module, cut: str, channel_count: int) -> None:
     """Follow the module `cut` with a linear `encoder` and `decoder` of its output's patches.
 
     They start as the principal components on noise, which needs no clinic's images, and then train.
@@ -110,18 +107,11 @@ def insert_bottleneck(model: torch.nn.Module, cut: str, channel_count: int, is_w
             f"task.bottleneck_channels = {channel_count} needs a feature map with at least a quarter as many "
             f"channels, but the output of {cut!r} has shape {list(features.shape[1:])}"
         )
-    variances, basis = torch.linalg.eigh(patches.transpose(0, 1).flatten(1).cov())
-    variances, basis = variances[-channel_count:], basis[:, -channel_count:]
-    encoder = torch.nn.Conv2d(features.shape[1], channel_count, PATCH_SIZE, PATCH_SIZE, bias=is_whitened)
-    decoder = torch.nn.ConvTranspose2d(
-        channel_count, features.shape[1], PATCH_SIZE, PATCH_SIZE, bias=is_whitened
-    )
-    scales = (variances.mean() / variances.clamp(min=1e-4 * variances.mean())).sqrt() if is_whitened else 1
-    encoder.weight.copy_((basis * scales).T.reshape(encoder.weight.shape))
-    decoder.weight.copy_((basis / scales).T.reshape(decoder.weight.shape))
-    if is_whitened:
-        decoder.bias.copy_(features.mean((0, 2, 3)))
-        encoder.bias.copy_(-encoder.weight.sum((2, 3)) @ decoder.bias)
+    basis = torch.linalg.eigh(patches.transpose(0, 1).flatten(1).cov()).eigenvectors[:, -channel_count:]
+    encoder = torch.nn.Conv2d(features.shape[1], channel_count, PATCH_SIZE, PATCH_SIZE, bias=False)
+    decoder = torch.nn.ConvTranspose2d(channel_count, features.shape[1], PATCH_SIZE, PATCH_SIZE, bias=False)
+    for layer in (encoder, decoder):
+        layer.weight.copy_(basis.T.reshape(layer.weight.shape))
     layers = OrderedDict(body=model.get_submodule(cut), encoder=encoder, decoder=decoder)
     model.set_submodule(cut, torch.nn.Sequential(layers))
     model.train()
@@ -163,9 +153,7 @@ class ChestXrayTask(gpsl.Task):
                     f"{self.settings.architecture!r}: {' '.join(str(error).split())[:300]}"
                 ) from error
         if self.settings.bottleneck_channels:
-            insert_bottleneck(
-                model, self.settings.cut, self.settings.bottleneck_channels, self.settings.whiten_bottleneck
-            )
+            insert_bottleneck(model, self.settings.cut, self.settings.bottleneck_channels)
         return model
 
     def build_client_model(self) -> torch.nn.Module:

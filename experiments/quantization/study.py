@@ -27,8 +27,6 @@ CUTS = {
     "bottleneck_128": {"cut": "layer1", "bottleneck_channels": 128},
     "stem_bottleneck_80": {"cut": "maxpool", "bottleneck_channels": 80},
     "conv1_bottleneck_20": {"cut": "conv1", "bottleneck_channels": 20},
-    "whitened_80": {"cut": "layer1", "bottleneck_channels": 80, "whiten_bottleneck": True},
-    "stem_whitened_80": {"cut": "maxpool", "bottleneck_channels": 80, "whiten_bottleneck": True},
 }
 BATCH_SIZE, TEST_BATCH_COUNT = 32, 100
 LEARNING_RATE = 3.5e-4

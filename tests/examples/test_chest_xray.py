@@ -200,13 +200,11 @@ def test_frozen_deployment_trains_only_the_server_half():
 
 
 @pytest.mark.timm
-@pytest.mark.parametrize("is_whitened", [False, True])
-def test_bottleneck_of_full_rank_starts_as_the_identity(is_whitened):
+def test_bottleneck_of_full_rank_starts_as_the_identity():
     images, outputs = torch.randn(2, 3, 64, 64), []
     for channel_count in (0, 256):
         torch.manual_seed(0)
         settings = load_settings(bottleneck_channels=channel_count)
-        settings.task["whiten_bottleneck"] = is_whitened
         outputs.append(load_task(settings).build_unsplit_model()(images))
     torch.testing.assert_close(*outputs, rtol=1e-3, atol=1e-4)
 
