@@ -40,6 +40,28 @@ A client's next inventory is then taken early too, so the boundary step followed
 Two first versions still uploaded rows twice in 15 and 6 of 24 simulated seeds. A window leaves the pipeline before its commit, so the
 open windows do not tell where the earlier weights end.
 
+## Result
+
+30b5bc1 against e59316b7, alternating on 32 otherwise idle cores, on seeds that tuned nothing. Every audit passed, and the staleness was 23,432 steps in all runs.
+The candidate also has cheaper requests and the rules of 0.5.0, so these are not the gains of the changes above alone.
+
+| Seed | Epoch, s | Speed | CPU seconds of the command | Share | Accuracy, % |
+| --- | --- | --- | --- | --- | --- |
+| 7101 | 201.1 → 163.5 | 1.23 | 1,471 → 991 | 0.67 | 91.865 → 91.859 |
+| 7102 | 156.2 → 126.0 | 1.24 | 1,282 → 945 | 0.74 | 91.090 → 91.094 |
+| 7103 | 137.1 → 119.8 | 1.14 | 1,206 → 968 | 0.80 | 92.722 → 92.721 |
+
+**Both aims are missed.** The epoch is 17 to 38 s shorter, and the stalls keep the rest. The hosts' profile is flat: no function has more than 5% of its own.
+Halving the CPU time would need a request path outside Python, or fewer windows, which is another schedule.
+The audit took 9.6 s instead of 7.0. The accuracies probably differ because stored rows are computed in other chunks, which changes their rounding.
+
+`benchmarks/accuracy/fields.toml` tuned nothing. With 16 clients at 512 × 4, its first 20,000 steps took 3.7, 3.8 and 3.8 s instead of 10.1, 7.9 and 8.3,
+with 57 to 60 CPU seconds instead of 78 to 108, and the same accuracy. That is with the declarations that the last item below describes.
+
+**10,000 clients were not measured.** At their B = 2,048 the products are about 90% of the native pass, and its activations exceed the L2 cache.
+Three pairs on an overloaded machine gave 6.0, 8.5 and 8.3 ms a step against 12.2, 8.4 and 8.8, which shows no reliable gain.
+The next thing to try there is to run the whole pass on 256 rows at a time.
+
 ## Not changed
 
 - **The clients' products** use MKL, and take 8% of the hosts' time. The native kernel might halve that, but would change every client's rounding.
