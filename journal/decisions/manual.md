@@ -40,6 +40,7 @@ One clinic was off at the start. The other three uploaded both epochs and were k
 clinic online. The run finished its 38 steps, validated all four clinics, dropped nothing, and passed its audit. A second run had random weights at
 every host, `--initial-weights`, and a leader kill at step 8. It finished likewise, and its export had the initial client weights.
 Both used `cluster.toml` with the frozen settings added. A third, with the leader kill too, used the example's `frozen.toml` at these sizes, and passed.
+That file then had a whitened bottleneck, which a higher learning rate has since replaced.
 
 | What got in the way | Fix |
 | --- | --- |
