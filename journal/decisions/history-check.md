@@ -31,6 +31,26 @@ It has the rules for [P1 to P6](../../docs/reference/guarantees.md) of earlier r
 
 Planted errors change one fact of a recorded history, and the rule for that fact must report it.
 
+## Result on the final source
+
+`src/` is the same in 0a2a00e5 and 4a5c4569. The machine had 32 cores, and a load of 35 to 105, so the run took 21 minutes.
+
+| Check | Extent | Result |
+| --- | --- | --- |
+| Histories, 3 and 5 replicas | 14 runs, of which 2 are undisturbed references. 297 faults, 57 failovers, 642,232 rows, 98 shifts, 3 delivered and 3 queued runs, 2 chains of about 9,000 commits. | **It printed FAIL, for one z-score of 7.7**, which was the checker's error (below). The corrected checker finds no violation in the same 14 histories. |
+| Planted errors | 53, of which 27 are for the new promises | All are reported. One needed another history than planned, which had no removal of a stored client. |
+| Cluster simulation | Seeds 382000000:382000800 | No violation |
+| With `--prefetch` | Seeds 380000000:380001000 | **One flag, 380000717**, a false alarm that is still in the simulation (below) |
+| Consensus simulation | Seeds 381000000:381000300 | No violation |
+
+**The z-score.** The harness had removed 868 of a client's 1,171 samples in mid-epoch, so that client's rows lay early in it. The rank-sum test counted them.
+Among the samples that were never removed, the largest score of a client or class is 3.1, and `gpsl audit` passed P5. The test now omits removed samples. It still
+detects the planted skew, and its 1,199 scores have a mean square of 0.97. Nobody else has reviewed that correction.
+
+**Seed 380000717.** A sample of a sealed window was deleted at 8.88 s and restored at 9.74 s. The status at 10.03 s still said that it was unreadable.
+`Simulation._check_sealed_loss` requires a sample that is unreadable at that moment, although the leader learns of the restoration only at its next retry.
+With that one assertion logged instead, the seed ends without a violation. It should accept a sample that was unreadable within the timeout.
+
 ## Defects that it found
 
 All are fixed.
@@ -50,6 +70,7 @@ All are fixed.
 | An epoch opened without a healthy client. | The harness had run `accept-loss`, which named that client. | The first epoch may lack such a client. |
 | A healthy client timed out after 4 s, at a load of 60 on 32 cores. | It waited 1.8 to 2.6 s of those for a core, and the dataset read two files for each sample. This cause is inferred, not proven. | The dataset caches them. The limits are unchanged. |
 | A deleted sample trained 21 s after its deletion. | Without `get_sample_versions`, a recheck takes ten times the loading time, as documented. | Such datasets change only at a small client, and get 21 s instead of 9. |
+| A queued run started before step 40 of the earlier one. | That run had only 13 steps. | The checker reads its length from the ledger. |
 | Finished client layers had a backward phase. | A new client had lengthened the run, so they [train in their share of the added steps](../bugs/admission-skips-client-training.md). | The checker models that. |
 
 ## Not covered
