@@ -42,6 +42,7 @@ Planted errors change one fact of a recorded history, and the rule for that fact
 | Cluster simulation | Seeds 382000000:382000800 | No violation |
 | With `--prefetch` | Seeds 380000000:380001000 | **One flag, 380000717**, a false alarm that is still in the simulation (below) |
 | Consensus simulation | Seeds 381000000:381000300 | No violation |
+| The reproduction scripts of earlier bugs | 147. Three compare two default runs of one cluster, which [now differ](second-sum-in-repeated-run.md), so their copies set `sample_order_seed`. | 144 passed in one run. Three hit their own time limits at a load of 50 to 105, and passed when they ran again at 17 to 42. |
 
 **The z-score.** The harness had removed 868 of a client's 1,171 samples in mid-epoch, so that client's rows lay early in it. The rank-sum test counted them.
 Among the samples that were never removed, the largest score of a client or class is 3.1, and `gpsl audit` passed P5. The test now omits removed samples. It still
