@@ -46,7 +46,8 @@ Planted errors change one fact of a recorded history, and the rule for that fact
 
 **The z-score.** The harness had removed 868 of a client's 1,171 samples in mid-epoch, so that client's rows lay early in it. The rank-sum test counted them.
 Among the samples that were never removed, the largest score of a client or class is 3.1, and `gpsl audit` passed P5. The test now omits removed samples. It still
-detects the planted skew, and its 1,199 scores have a mean square of 0.97. Nobody else has reviewed that correction.
+detects the planted skew, and its 1,199 scores have a mean square of 0.97. Two further runs with fresh seeds, one of them with such removals, then passed.
+Nobody else has reviewed that correction.
 
 **Seed 380000717.** A sample of a sealed window was deleted at 8.88 s and restored at 9.74 s. The status at 10.03 s still said that it was unreadable.
 `Simulation._check_sealed_loss` requires a sample that is unreadable at that moment, although the leader learns of the restoration only at its next retry.
