@@ -258,3 +258,8 @@ copies avoid that: a 320 x 390 JPEG takes 2 ms. Reading a CSV with 400,000 rows 
 - From 1 MiB, the pacing limit reaches the rate of fast clients in about 3 s, and of 10 Mbit/s clients in about 6 s.
 - In 1,000 random correct runs with tiny pools, B = 1, single clients, many epochs and frequent departures, no family-wise bound of the audit was below 1
   (`python -m tests.audit.calibration 1000 100`).
+
+## The X-ray example's modelled epoch
+
+With `--population workloads/xray.toml --step-ms 50`, an earlier `gpsl plan` gave 3.4 days for an exact epoch, or 6.0 with the outages of `xray_outages.toml`.
+The automatic schedule chose 5 × 3, which took a modelled 15 or 30 hours.
