@@ -34,3 +34,15 @@ What remains is that the trainable early layers speed up a run that is too short
 ## Decision
 
 `frozen.toml` has the model and the bytes of `cluster.toml`, and twice its learning rate.
+
+Seeds that had chosen nothing:
+
+| | 301 | 302 | 303 | 304 | 305 |
+| --- | --- | --- | --- | --- | --- |
+| Trainable, as in `cluster.toml` | 0.9427 | 0.9383 | 0.9395 | 0.9445 | 0.9399 |
+| Frozen, at twice the rate | 0.9461 | 0.9458 | 0.9470 | 0.9449 | 0.9445 |
+| Trainable, at twice the rate | 0.9503 | 0.9453 |  |  |  |
+
+The frozen file is 0.47 ± 0.13 points above `cluster.toml`. The gain comes from the rate, which the trainable model can have too: at the higher rate,
+the trainable model differs from the frozen one by +0.18 points, on two seeds. No change of the frozen layers themselves closed the gap.
+The study uses batches of 32 for 2,000 steps, so the best rate for a whole epoch is unknown, and `cluster.toml` keeps its own.
