@@ -9,7 +9,9 @@ from gpsl.deployment.packages.archive import PackageError, encode_archive
 from gpsl.deployment.packages.signing import CorruptPackageError, compute_package_id
 from gpsl.protocol.package_messages import PackagePart
 from gpsl.settings import DeclaredRow, RunSettings
+from gpsl.storage.owned_directory import create_owned_directory
 from tests.deployment.packages import AUTHORITY, sign_settings
+from tests.model.task_files import write_files
 
 ARCHIVE = encode_archive({"task.py": b"code"})
 
@@ -76,7 +78,7 @@ def test_earlier_package_is_refused_after_a_later_one_until_it_is_signed_again(t
 def test_refused_package_deletes_the_files_of_the_previous_one(tmp_path, settings):
     store = open_store(tmp_path, max_values_per_sample=10)
     assert download_archive(store, settings)
-    store.task_directory.mkdir()
+    create_owned_directory(store.task_directory)
     with pytest.raises(PolicyError):
         store.request_package(sign_settings(tmp_path, RunSettings(), b"other", DeclaredRow("row", 11)))
     assert [path.name for path in (tmp_path / "state").iterdir()] == ["signing-time"]
@@ -105,3 +107,17 @@ def test_later_run_deletes_the_archive(tmp_path, settings):
         assert download_archive(store, settings) and archive_path.exists()
         start_run()
         assert not archive_path.exists()
+
+
+@pytest.mark.parametrize("settings_text", ["{}", '{"editor": "vim"}'])
+def test_files_of_the_user_are_neither_deleted_nor_overwritten(tmp_path, settings, settings_text):
+    files = dict.fromkeys(["task/a.py", "delivered-task/a.py", "package/a.py"], "code")
+    files["package/settings.json"] = settings_text
+    write_files(tmp_path / "state", files)
+    store = open_store(tmp_path)
+    assert download_archive(store, settings)
+    with pytest.raises(PackageError, match="gpsl has not written"):
+        store.request_package(settings)
+    store.install_task(RunSettings())
+    assert {name: (tmp_path / "state" / name).read_text() for name in files} == files
+    assert not (tmp_path / "state" / "package" / settings.package.digest.hex()).exists()

@@ -21,6 +21,7 @@ from gpsl.deployment.packages.archive import (
 from gpsl.deployment.packages.packing import pack_directory
 from gpsl.deployment.packages.signing import compute_package_id, verify_signature
 from gpsl.settings import DeclaredRow, RunSettings, TrainingSettings
+from gpsl.storage.owned_directory import create_owned_directory
 from gpsl.transport.framing import HEADER
 from tests.deployment.packages import AUTHORITY, ISSUER, sign_settings
 from tests.model.task_files import write_files
@@ -46,7 +47,9 @@ def test_package_omits_bundles_and_generated_files(task_directory, tmp_path):
     )
     write_files(task_directory, dict.fromkeys(["state/north/masking-key", "state/north/records/x"], "x"))
     assert pack_directory(task_directory, TASK_NAME).archive == expected.archive
-    write_files(target := tmp_path / "target", {"earlier_task.py": ""})
+    create_owned_directory(target := tmp_path / "target")
+    write_files(target, {"earlier_task.py": ""})
+    create_owned_directory(target)
     extract_archive(expected.archive, target)
     files = {str(path.relative_to(target)): path.read_text() for path in target.rglob("*.*")}
     assert files == {"study/task.py": "code", "weights/röntgen 1.bin": "weights"}
@@ -93,6 +96,38 @@ def test_invalid_archive_writes_nothing(tmp_path, members):
     with pytest.raises(PackageError):
         extract_archive(MAGIC + HEADER.pack(len(index)) + index, tmp_path / "target")
     assert not list(tmp_path.iterdir())
+
+
+@pytest.mark.parametrize("example_path", ["task/images", "link", "linked-files"])
+def test_example_data_is_omitted_by_whichever_path_names_it(task_directory, tmp_path, example_path):
+    expected = pack_directory(task_directory, TASK_NAME).archive
+    write_files(task_directory, {"images/a.png": "pixels"})
+    (tmp_path / "link").symlink_to(task_directory / "images")
+    (tmp_path / "linked-files").mkdir()
+    (tmp_path / "linked-files/b.png").symlink_to(task_directory / "images/a.png")
+    (tmp_path / "linked-files/cycle").symlink_to(tmp_path / "linked-files")
+    packed = pack_directory(task_directory, TASK_NAME, tmp_path / example_path)
+    assert packed.archive == expected and packed.example_paths[0].startswith("images")
+
+
+@pytest.mark.parametrize("example_path", ["task", "."])
+def test_directory_within_the_example_data_is_refused(task_directory, tmp_path, example_path):
+    with pytest.raises(PackageError, match="is part of --example-data"):
+        pack_directory(task_directory, TASK_NAME, tmp_path / example_path)
+
+
+def test_paths_may_have_any_space_and_programs_are_executable(tmp_path):
+    files = {"9.41\u202fAM.png": b"", "a\xa0\u3000\u200cb": b"", "run.sh": b"#!/bin/sh", "run": b"\x7fELF"}
+    extract_archive(encode_archive(files), tmp_path)
+    assert {path.name: path.read_bytes() for path in tmp_path.iterdir()} == files
+    assert {path.name for path in tmp_path.iterdir() if path.stat().st_mode & 0o100} == {"run", "run.sh"}
+
+
+def test_installation_keeps_a_directory_that_gpsl_has_not_created(tmp_path):
+    write_files(tmp_path / "target", {"experiment.py": "code"})
+    with pytest.raises(PackageError, match="gpsl has not created 'target'"):
+        install_archive(encode_archive({"task.py": b""}), tmp_path / "target", "task:Task")
+    assert (tmp_path / "target/experiment.py").read_text() == "code"
 
 
 def test_truncated_archive_is_refused():

@@ -80,7 +80,7 @@ def wait_for_problem(deployment, name, text):
 
 
 def list_extracted_files(deployment, node):
-    return sorted(path.name for path in deployment.get_state_directory(node).glob("task/*.*"))
+    return sorted(path.name for path in deployment.get_state_directory(node).glob("delivered-task/*.*"))
 
 
 @pytest.mark.slow

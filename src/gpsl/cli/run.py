@@ -130,6 +130,9 @@ def renew_signature(
     task_dir: Annotated[Path, typer.Option(metavar="DIR", help="The files with which the run was started.")],
     bundle: OperatorBundleOption,
     overrides: OverridesOption = None,
+    example_data: Annotated[
+        Path | None, typer.Option(metavar="DIR", help="The run's --example-data, if it is inside --task-dir.")
+    ] = None,
     timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S,
 ) -> None:
     """Sign the current run's Task package again, after `gpsl reissue` or a restore of all replicas."""
@@ -142,7 +145,8 @@ def renew_signature(
     if not (runs and (stored_package := runs[-1].settings.package)):
         raise GpslError("the cluster has no current run with a Task package")
     settings = load_cluster_file(cluster_path, overrides or []).get_run_settings()
-    settings = sign_task(settings, pack_task(task_dir, settings), stored_package.row, bundle, operator)
+    archive = pack_task(task_dir, settings, example_data)
+    settings = sign_task(settings, archive, stored_package.row, bundle, operator)
     if settings.package is None or compute_package_id(settings) != compute_package_id(runs[-1].settings):
         raise GpslError(
             "--task-dir, training.task or the [task] table differs from the run's package; "

@@ -46,21 +46,26 @@ def write_archive_files(archive: bytes | memoryview, output_dir: Path) -> None:
     from gpsl.deployment.packages.archive import extract_archive
 
     try:
-        output_dir.mkdir(parents=True)  # The extraction would replace an existing directory.
+        output_dir.mkdir(parents=True)  # The extraction would overwrite the files of an existing one.
         extract_archive(archive, output_dir)
     except OSError as error:
         raise ConfigurationError(f"cannot create --output-dir {output_dir}: {error.strerror}") from error
 
 
-def pack_task(task_dir: Path, settings: "RunSettings") -> bytes:
+def pack_task(task_dir: Path, settings: "RunSettings", example_data: Path | None) -> bytes:
     from gpsl.deployment.packages.packing import pack_directory
 
-    packed = pack_directory(task_dir, settings.training.task)
+    packed = pack_directory(task_dir, settings.training.task, example_data)
     print_lines(f"Packed {packed.file_count:,} files of {task_dir} into {len(packed.archive):,} bytes.")
     if omitted := packed.omitted_directories:
         print_lines(
             f"note: omitted {len(omitted):,} bundles, state directories or virtual environments, "
             f"such as {omitted[0]}",
+            to_stderr=True,
+        )
+    if paths := packed.example_paths:
+        print_lines(
+            f"note: omitted {len(paths):,} files or directories of --example-data, such as {paths[0]}",
             to_stderr=True,
         )
     return packed.archive

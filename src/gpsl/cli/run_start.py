@@ -104,7 +104,7 @@ def build_request(
         )
     weights_label = f"{'--weights' if settings.is_evaluation else '--initial-weights'} {weights_path}"
     weights = _read_initial_weights(weights_path, weights_label) if weights_path else None
-    archive = pack_task(task_dir, settings) if task_dir else None
+    archive = pack_task(task_dir, settings, example_data) if task_dir else None
     with install_temporarily(archive, settings.training.task) if archive else contextlib.nullcontext():
         if checks_task:
             _check_task(settings, weights, weights_label)

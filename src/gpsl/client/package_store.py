@@ -5,7 +5,7 @@ Under the state directory:
     package/settings.json   `RunSettings` of the latest run whose package is complete
     package/DIGEST.partial  the leading bytes of the archive, from which a download continues
     package/DIGEST          the archive. It is not synced, since every use verifies it
-    task/                   its files, which each process of the client extracts anew
+    delivered-task/         its files, which each process of the client extracts anew
     approved/PACKAGE_ID     an empty file for each approval
     signing-time            the latest `signed_at_ms` that a replica has announced
 
@@ -15,14 +15,14 @@ one than `signing-time`: a replica could otherwise bring back code that the oper
 
 import contextlib
 import hashlib
-import shutil
+import re
 from pathlib import Path
 
 import msgspec
 from cryptography import x509
 
 from gpsl.client.policy import ClientPolicy, PolicyError
-from gpsl.deployment.packages.archive import PackageError, install_archive
+from gpsl.deployment.packages.archive import TASK_DIRECTORY_NAME, PackageError, install_archive
 from gpsl.deployment.packages.signing import (
     CorruptPackageError,
     compute_package_id,
@@ -32,15 +32,17 @@ from gpsl.deployment.packages.signing import (
 from gpsl.protocol.package_messages import PackagePart, PackageRequest
 from gpsl.settings import RunSettings, TaskPackage
 from gpsl.storage.files import LocalFileSystem, create_directory, write_file_atomically
+from gpsl.storage.owned_directory import delete_owned_directory
 
 MIN_ID_LENGTH = 16
+_ARCHIVE_NAME_PATTERN = re.compile(r"[0-9a-f]{64}(\.partial)?")
 
 
 class PackageStore:
     """Implements `gpsl.client.connection.protocol.PackageReceiver`."""
 
     def __init__(self, state_directory: Path, authority: x509.Certificate, policy: ClientPolicy) -> None:
-        self.task_directory = state_directory / "task"
+        self.task_directory = state_directory / TASK_DIRECTORY_NAME
         self._directory = state_directory / "package"
         self._settings_path = self._directory / "settings.json"
         self._approvals_directory = state_directory / "approved"
@@ -62,8 +64,7 @@ class PackageStore:
             self._delete_files()  # Also if the policy refuses the new package.
         self._policy.check_settings(settings)
         if archive_path.exists():
-            if self.read_settings() != settings:
-                write_file_atomically(self._settings_path, msgspec.json.encode(settings))
+            self._write_settings(settings)
             self._check_approval(settings)
             return None
         if not (partial_path.exists() and partial_path.stat().st_size < package.byte_count):
@@ -105,9 +106,10 @@ class PackageStore:
     def read_settings(self) -> RunSettings | None:
         """Return the settings of the latest run whose package is complete."""
         try:
-            return msgspec.json.decode(self._settings_path.read_bytes(), type=RunSettings)
+            settings = msgspec.json.decode(self._settings_path.read_bytes(), type=RunSettings)
         except (FileNotFoundError, msgspec.DecodeError):  # The next announcement writes the file again.
             return None
+        return settings if settings.package else None
 
     def list_approvals(self) -> list[str]:
         return sorted(path.name for path in self._approvals_directory.glob("[0-9a-f]*"))
@@ -135,8 +137,26 @@ class PackageStore:
             write_file_atomically(self._signing_time_path, b"%d" % signed_at_ms)
 
     def _delete_files(self) -> None:
-        for directory in (self._directory, self.task_directory):
-            shutil.rmtree(directory, ignore_errors=True)
+        """Delete only what this class has written. The next run tries again after an error."""
+        with contextlib.suppress(OSError):
+            delete_owned_directory(self.task_directory)
+        with contextlib.suppress(OSError):
+            if self.read_settings():
+                self._settings_path.unlink()
+            for path in self._directory.iterdir():
+                if _ARCHIVE_NAME_PATTERN.fullmatch(path.name):
+                    path.unlink()
+            self._directory.rmdir()
+
+    def _write_settings(self, settings: RunSettings) -> None:
+        if (stored_settings := self.read_settings()) is None:
+            with contextlib.suppress(FileNotFoundError, msgspec.DecodeError):
+                msgspec.json.decode(self._settings_path.read_bytes())
+                raise PackageError(
+                    "gpsl has not written 'package/settings.json' in the state directory; move that elsewhere"
+                )
+        if stored_settings != settings:
+            write_file_atomically(self._settings_path, msgspec.json.encode(settings))
 
     def _check_approval(self, settings: RunSettings) -> None:
         package_id = compute_package_id(settings)

@@ -28,6 +28,7 @@ from gpsl.consensus.log_segments import LOG_DIRECTORY, read_entries
 from gpsl.consensus.process import ConsensusConfig
 from gpsl.consensus.replica_set import ReplicaAddress, ReplicaSet
 from gpsl.deployment.bundle import load_bundle
+from gpsl.deployment.packages.archive import TASK_DIRECTORY_NAME
 from gpsl.errors import GpslError
 from gpsl.ledger.replica_files import ReplicaFiles
 from gpsl.ledger.state import ClusterState
@@ -242,7 +243,9 @@ class _ReplicaProcess:
 
     def _start_trainer(self) -> None:
         config = self._config
-        packages = PackageConfig(config.bundle_directory, str(Path(config.state_directory, "task")))
+        packages = PackageConfig(
+            config.bundle_directory, str(Path(config.state_directory, TASK_DIRECTORY_NAME))
+        )
         self._trainer = self._start_child(
             "trainer",
             "gpsl.replica.trainer.process:serve_trainer",

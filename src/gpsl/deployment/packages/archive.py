@@ -2,13 +2,14 @@
 
 Format 1 is `MAGIC`, one frame with a MessagePack list of `ArchiveMember`s, and the members' contents in that
 order. It has no links, modes, times or compression. So equal files give an equal digest, and an extraction
-writes fewer bytes than the archive has.
+writes fewer bytes than the archive has. A script or an ELF program is extracted as executable.
 """
 
 import contextlib
 import importlib.util
 import os
-import shutil
+import re
+import stat
 import struct
 import sys
 import tempfile
@@ -21,12 +22,18 @@ import msgspec
 
 from gpsl.errors import ConfigurationError
 from gpsl.settings import split_task_name
+from gpsl.storage.owned_directory import create_owned_directory
 from gpsl.transport.framing import HEADER
 
 MAGIC = b"gpsl task package 1\n"
 MAX_PACKAGE_BYTES = 2**30
 MAX_FILE_COUNT = 10_000
 MAX_PATH_BYTES = 255
+TASK_DIRECTORY_NAME = "delivered-task"
+"""Where a replica or a client extracts a package, in its state directory."""
+_PROGRAM_HEADERS = b"#!", b"\x7fELF"
+_UNSAFE_CHARACTER = re.compile(r"[\\\x00-\x1f\x7f-\x9f\u2028-\u202e\u2066-\u2069\ud800-\udfff]")
+"""Also line separators, and the marks with which a path would read differently in `gpsl package show`."""
 
 
 class PackageError(ConfigurationError):
@@ -70,19 +77,19 @@ def decode_archive(archive: bytes | memoryview) -> dict[str, memoryview]:
 
 
 def extract_archive(archive: bytes | memoryview, directory: Path) -> None:
-    """Replace `directory` with the files of `archive`."""
-    files = decode_archive(archive)
-    with contextlib.suppress(FileNotFoundError):
-        shutil.rmtree(directory)
-    for path, content in files.items():
+    """Write the files of `archive` to `directory`, which must be empty."""
+    for path, content in decode_archive(archive).items():
         (directory / path).parent.mkdir(parents=True, exist_ok=True)
         (directory / path).write_bytes(content)
+        if bytes(content[:4]).startswith(_PROGRAM_HEADERS):
+            (directory / path).chmod((directory / path).stat().st_mode | stat.S_IXUSR)
 
 
 def install_archive(archive: bytes | memoryview, directory: Path, task_name: str) -> None:
     """Extract a verified `archive` to `directory`, the new working directory and first import path."""
     try:
-        extract_archive(archive, directory := directory.absolute())
+        create_owned_directory(directory := directory.absolute())
+        extract_archive(archive, directory)
     except OSError as error:
         raise PackageError(f"cannot extract the Task package: {error.strerror}") from error
     os.chdir(directory)
@@ -114,7 +121,9 @@ def _check_paths(paths: Collection[str]) -> None:
     """Two paths must also differ on a file system that ignores case."""
     folded_paths: dict[PurePosixPath, str] = {}
     for path in paths:
-        if not path.isprintable() or "\\" in path or {"", ".", ".."}.intersection(path.split("/")):
+        if match := _UNSAFE_CHARACTER.search(path):
+            raise PackageError(f"the Task package's path {path!r} has the character {match[0]!r}; rename it")
+        if {"", ".", ".."}.intersection(path.split("/")):
             raise PackageError(f"the Task package has the unsafe path {path!r}")
         if len(path.encode()) > MAX_PATH_BYTES:
             raise PackageError(f"the Task package's path {path[:80]!r}... exceeds {MAX_PATH_BYTES} bytes")

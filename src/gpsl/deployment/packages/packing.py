@@ -1,29 +1,25 @@
 """Packs the directory of `gpsl run start --task-dir`.
 
-Hidden files, bytecode, virtual environments, bundles and clients' state directories are omitted. A link, a
-special file or any other private key is an error.
+Hidden files, bytecode, virtual environments, bundles, clients' state directories and the example data are
+omitted. A link, a special file or any other private key is an error.
 """
 
 import contextlib
-import io
-import re
+import os
 import stat
-import tarfile
-import zipfile
-import zlib
-from pathlib import Path, PurePosixPath
+from pathlib import Path
 from typing import NamedTuple
 
 from gpsl.deployment.bundle import BUNDLE_FILE_NAME
 from gpsl.deployment.packages.archive import PackageError, check_package_size, encode_archive
+from gpsl.deployment.packages.key_search import KeySearch
 from gpsl.settings import split_task_name
 from gpsl.transport.key_agreement import KEY_FILE_NAME
 
 _OMITTED_DIRECTORY_MARKERS = BUNDLE_FILE_NAME, KEY_FILE_NAME, "pyvenv.cfg"
-_KEY_NAME_PATTERN = re.compile(
-    rf"((.*-)?key\.pem|.*\.(key|p12|pfx)|{KEY_FILE_NAME})(\.(gz|bz2|xz|zst))?", re.IGNORECASE
-)
-_PEM_PRIVATE_KEY = re.compile(rb"-----BEGIN [A-Z0-9 ]{0,32}PRIVATE KEY")
+
+_FileId = tuple[int, int]
+"""The device and the inode, which are equal for every path of a file."""
 
 
 class PackedDirectory(NamedTuple):
@@ -31,13 +27,17 @@ class PackedDirectory(NamedTuple):
     file_count: int
     omitted_directories: list[str]
     """The bundles, state directories and virtual environments."""
+    example_paths: list[str]
+    """The omitted files and directories of `--example-data`."""
 
 
-def pack_directory(directory: Path, task_name: str) -> PackedDirectory:
+def pack_directory(directory: Path, task_name: str, example_data: Path | None = None) -> PackedDirectory:
     """`directory` must contain the module of the Task `task_name`."""
     try:
-        paths, omitted_directories = _list_files(directory)
-        files = {path.relative_to(directory).as_posix(): _read_file(path) for path in paths}
+        paths, omitted_directories, example_paths = _list_files(
+            directory, _list_reachable_files(example_data) if example_data else set()
+        )
+        files = {path.relative_to(directory).as_posix(): path.read_bytes() for path in paths}
     except OSError as error:
         raise PackageError(f"--task-dir: cannot read {error.filename}: {error.strerror}") from error
     module_path = split_task_name(task_name)[0].replace(".", "/")
@@ -45,12 +45,20 @@ def pack_directory(directory: Path, task_name: str) -> PackedDirectory:
         raise PackageError(
             f"--task-dir {directory} has no {module_path}.py for training.task = {task_name!r}"
         )
-    return PackedDirectory(encode_archive(files), len(files), omitted_directories)
+    key_search = KeySearch()
+    for path, content in files.items():
+        key_search.check_file(str(directory / path), content)
+    return PackedDirectory(encode_archive(files), len(files), omitted_directories, example_paths)
 
 
-def _list_files(root: Path) -> tuple[list[Path], list[str]]:
-    """Return the files to pack, and the omitted directories. No content is read before the size check."""
-    files, omitted_directories, directories, byte_count = [], [], [root], 0
+def _list_files(root: Path, example_ids: set[_FileId]) -> tuple[list[Path], list[str], list[str]]:
+    """Return the files to pack, and both kinds of omitted paths. No content is read before the size check."""
+    if _get_file_id(root.stat()) in example_ids:
+        raise PackageError(
+            f"--task-dir {root} is part of --example-data, which is never delivered; "
+            "give the example data a directory of its own"
+        )
+    files, omitted_directories, example_paths, directories, byte_count = [], [], [], [root], 0
     for directory in directories:
         if any((directory / marker).exists() for marker in _OMITTED_DIRECTORY_MARKERS):
             if directory == root:
@@ -62,7 +70,9 @@ def _list_files(root: Path) -> tuple[list[Path], list[str]]:
         for path in sorted(directory.iterdir()):
             if path.name.startswith(".") or path.name == "__pycache__" or path.suffix == ".pyc":
                 continue
-            if stat.S_ISDIR((status := path.lstat()).st_mode):
+            if _get_file_id(status := path.lstat()) in example_ids:
+                example_paths.append(path.relative_to(root).as_posix())
+            elif stat.S_ISDIR(status.st_mode):
                 directories.append(path)
             elif stat.S_ISREG(status.st_mode):
                 files.append(path)
@@ -70,26 +80,19 @@ def _list_files(root: Path) -> tuple[list[Path], list[str]]:
                 check_package_size(byte_count, len(files))
             else:
                 raise PackageError(f"--task-dir: {path} is a link or a special file; replace it with a copy")
-    return files, omitted_directories
+    return files, omitted_directories, example_paths
 
 
-def _read_file(path: Path) -> bytes:
-    content = path.read_bytes()
-    names = (PurePosixPath(name).name for name in (path.name, *_list_archived_names(content)))
-    if any(map(_KEY_NAME_PATTERN.fullmatch, names)) or _PEM_PRIVATE_KEY.search(content):
-        raise PackageError(
-            f"--task-dir: {path} contains a private key, which every clinic would receive; move it elsewhere"
-        )
-    return content
+def _list_reachable_files(directory: Path) -> set[_FileId]:
+    """Return `directory`, and all that is below it or that a link below it leads to."""
+    file_ids, paths = set(), [directory]
+    for path in paths:
+        with contextlib.suppress(OSError):  # The Task cannot read it either.
+            if (file_id := _get_file_id(status := path.stat())) not in file_ids:
+                file_ids.add(file_id)
+                paths += path.iterdir() if stat.S_ISDIR(status.st_mode) else ()
+    return file_ids
 
 
-def _list_archived_names(content: bytes) -> list[str]:
-    """Return the members of a tar or zip file, which is how a bundle is usually sent to its host."""
-    with (
-        contextlib.suppress(tarfile.TarError, EOFError, OSError, zlib.error),
-        tarfile.open(fileobj=io.BytesIO(content)) as tar_file,
-    ):
-        return tar_file.getnames()
-    with contextlib.suppress(zipfile.BadZipFile, NotImplementedError, ValueError):
-        return zipfile.ZipFile(io.BytesIO(content)).namelist()
-    return []
+def _get_file_id(status: os.stat_result) -> _FileId:
+    return status.st_dev, status.st_ino

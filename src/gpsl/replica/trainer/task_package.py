@@ -1,6 +1,6 @@
 """Makes a run's Task package importable in the trainer process, before `Prepare` imports the Task."""
 
-import shutil
+import contextlib
 from collections.abc import Callable
 from pathlib import Path
 
@@ -8,6 +8,7 @@ from gpsl.deployment.packages.archive import PackageError, install_archive
 from gpsl.deployment.packages.signing import verify_signature
 from gpsl.replica.messages.trainer_messages import PackageConfig, PackageUnreadable, Prepare, TrainerFailed
 from gpsl.storage.blobs import BlobError, MissingBlobError
+from gpsl.storage.owned_directory import delete_owned_directory
 from gpsl.transport.signatures import Signer
 from gpsl.transport.tls import Credentials
 
@@ -17,7 +18,8 @@ def install_run_package(
 ) -> PackageUnreadable | TrainerFailed | None:
     """Return the reply to `request` if its Task must not be imported. `read_blob` verifies the digest."""
     settings = request.settings
-    shutil.rmtree(config.task_directory, ignore_errors=True)
+    with contextlib.suppress(OSError):  # An installation reports it.
+        delete_owned_directory(Path(config.task_directory))
     if settings.package is None:
         return None
     try:
