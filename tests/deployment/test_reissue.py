@@ -117,3 +117,31 @@ def test_replica_bundle_is_reissued_without_a_leader_if_a_replica_answers(tmp_pa
         deployment.run_operator(*arguments)
         reissued, original = map(read_bundle_file, (tmp_path / "reissued", deployment.bundles / "replicas/2"))
         assert (reissued.clients, reissued.replicas) == (original.clients, original.replicas)
+
+
+def test_stale_description_is_refused_or_gets_the_operators_revocations(tmp_path):
+    with Deployment(tmp_path, 1, ["North", "South"]) as deployment:
+        state_directory, stale_directory = deployment.get_state_directory(0), tmp_path / "stale"
+        deployment.start_replica(0)
+        wait_until(lambda: deployment.get_status().get("registered_clients") == 2)
+        deployment.terminate_nodes(0)
+        shutil.copytree(state_directory, stale_directory)
+        describe = ["reissue", "--bundle", deployment.bundles / "replicas" / "0", "--output-dir", tmp_path]
+        run_gpsl(*describe, "--state-dir", stale_directory)
+        deployment.start_replica(0)
+        deployment.run_operator("clients", "revoke", "South")
+        deployment.run_operator("clients", "add", "Late")
+
+        assert "may be stale" in run_gpsl(*describe, "--state-dir", stale_directory, exit_code=1).stderr
+        reissue = ["reissue", "--description", tmp_path / "cluster.json", "--output-dir"]
+        refusal = deployment.run_operator(*reissue, tmp_path / "absent", exit_code=1)
+        assert "roster in 1 clients, such as 'Late'" in refusal.stderr and not (tmp_path / "absent").exists()
+        deployment.terminate_nodes(0)
+        deployment.run_operator(*reissue, tmp_path / "offline")
+        assert read_client_identities(tmp_path / "offline").keys() == {"North"}
+
+        deployment.start_replica(0)
+        deployment.wait_for_leader()
+        run_gpsl(*describe, "--state-dir", state_directory)
+        deployment.run_operator(*reissue, tmp_path / "current")
+        assert read_client_identities(tmp_path / "current").keys() == {"North", "Late"}

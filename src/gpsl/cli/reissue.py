@@ -1,12 +1,16 @@
 """`gpsl reissue`."""
 
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
 from gpsl.cli.common import DEFAULT_TIMEOUT_S, TimeoutOption, load_operator, print_lines
 from gpsl.errors import ConfigurationError
+
+if TYPE_CHECKING:
+    from gpsl.deployment.operator import Operator
+    from gpsl.deployment.roster import Roster
 
 
 def run_reissue(
@@ -36,7 +40,7 @@ def run_reissue(
     from msgspec.structs import replace
 
     from gpsl.deployment.bundle import read_bundle_file
-    from gpsl.deployment.cluster_description import export_description, read_description
+    from gpsl.deployment.cluster_description import check_description, export_description, read_description
     from gpsl.deployment.operator import NoLeaderError
     from gpsl.deployment.provision import issue_replica_bundle, reissue_cluster
     from gpsl.deployment.revocation_file import read_revocations
@@ -62,6 +66,10 @@ def run_reissue(
     if description_path:
         description = read_description(description_path)
         template, roster = description.template, description.roster
+        if bundle and _has_same_cluster(bundle, roster):
+            roster = roster.apply_revocations(read_revocations(bundle))
+            if valid_operator := _load_valid_operator(bundle, timeout_s):
+                check_description(replace(description, roster=roster), valid_operator)
     else:
         operator = load_operator(require_bundle(), timeout_s)
         template = read_bundle_file(require_bundle())
@@ -100,3 +108,20 @@ def run_reissue(
         "4. Replace each client's bundle, and restart it on the same state directory.",
         "5. With the new operator's bundle, check `gpsl clients list`, and run `gpsl run resume`.",
     )
+
+
+def _has_same_cluster(bundle: Path, roster: "Roster") -> bool:
+    """`GPSL_BUNDLE` may still name a lost bundle."""
+    from gpsl.deployment.bundle import read_bundle_file
+
+    try:
+        return read_bundle_file(bundle).clients in ([], roster.initial_clients)
+    except ConfigurationError:
+        return False
+
+
+def _load_valid_operator(bundle: Path, timeout_s: float) -> "Operator | None":
+    try:
+        return load_operator(bundle, timeout_s)
+    except ConfigurationError:  # It has expired, or is incomplete.
+        return None

@@ -6,7 +6,7 @@ Their serial numbers are random, so this initial roster identifies the cluster, 
 
 import contextlib
 from collections.abc import Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
 from gpsl.consensus.interface import Entry
@@ -18,7 +18,7 @@ from gpsl.deployment.provision import update_operator_bundle
 from gpsl.errors import ConfigurationError, GpslError
 from gpsl.ledger import commands
 from gpsl.ledger.replica_files import ReplicaFiles
-from gpsl.ledger.state import ClusterState
+from gpsl.ledger.state import ClientEntry, ClusterState
 from gpsl.storage.files import LocalFileSystem, StorageError
 
 
@@ -27,6 +27,14 @@ class Roster:
     initial_clients: list[ClientRegistration]
     current_clients: list[ClientRegistration]
     """Each client that is not revoked, with its most recently registered serial number."""
+    revocations: list[commands.Revocation] = field(default_factory=list)
+    """Those that `current_clients` reflects."""
+
+    def apply_revocations(self, revocations: list[commands.Revocation]) -> "Roster":
+        clients = [ClientEntry(client.name, [client.serial]) for client in self.current_clients]
+        return _build_roster(
+            self.initial_clients, ClusterState(clients=clients, revocations=self.revocations), revocations
+        )
 
 
 def replay_roster(entries: Iterable[Entry], revocations: Iterable[commands.Revocation] = ()) -> Roster:
@@ -39,8 +47,15 @@ def replay_roster(entries: Iterable[Entry], revocations: Iterable[commands.Revoc
             initial_clients = initial_clients or _list_registrations(state)
     if not initial_clients:
         raise GpslError("the ledger has no roster; for a cluster that never had a leader, repeat `gpsl init`")
+    return _build_roster(initial_clients, state, list(revocations))
+
+
+def _build_roster(
+    initial_clients: list[ClientRegistration], state: ClusterState, revocations: list[commands.Revocation]
+) -> Roster:
     state.clients = state.preview_clients(revocations)
-    return Roster(initial_clients, _list_registrations(state))
+    all_revocations = [*state.revocations, *state.find_unknown_revocations(revocations)]
+    return Roster(initial_clients, _list_registrations(state), all_revocations)
 
 
 def read_log(state_directory: Path) -> list[Entry]:
