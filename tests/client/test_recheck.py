@@ -10,7 +10,7 @@ from torch.utils.data import ConcatDataset, Subset
 from gpsl.audit.sample_lookup import find_sample_uses, format_lookup
 from gpsl.client.datasets.sample_list import SampleListChangedError
 from gpsl.client.prefetch import recheck
-from gpsl.ledger.commands import Allocation, PositionRange
+from gpsl.ledger.commands import Allocation, PositionRange, PositionSet
 from gpsl.protocol import client_messages as wire
 from gpsl.protocol.stored_rows import RowProgress, RowsInvalidated, StoredRanks
 from tests.cli.image_task import load_images, write_clinic, write_labels
@@ -180,12 +180,13 @@ def test_lookup_tells_an_uploaded_sample_from_a_trained_one(tmp_path):
     for step, position in [(5, 30), (9, 31)]:
         worker.record_progress(RowProgress(step, 0, PositionRange(allocation, 0, position), [], []))
     assert [*list_states(30), *list_states(31)] == [("trained", 5, 9), ("untrained", 9, None)]
-    assert format_lookup(look_up_rank(30)).endswith("epoch 0, and was used in one of steps 6 to 9")
+    assert "epoch 0, and was used in one of steps 6 to 9\n" in format_lookup(look_up_rank(30))
     upload_epoch(worker, 1, allocation)
     dataset.errors[indices[40]] = FileNotFoundError()
     upload_ranks(worker, allocation, range(40, 41))
     dropped = [PositionRange(allocation, 50, 100), PositionRange(Allocation(1, 0, b""), 0, 0)]
-    worker.record_progress(RowProgress(20, 2, None, dropped, []))
+    void = PositionSet(allocation, (40).to_bytes(4, "little"))
+    worker.record_progress(RowProgress(20, 2, None, dropped, [], [], [void]))
     withdrawn = "withdrawn", 0, None
     assert list_states(49) == [("trained", 9, 20), withdrawn]
     assert list_states(40) == list_states(50) == [withdrawn, withdrawn]

@@ -5,24 +5,34 @@ import functools
 import itertools
 import posixpath
 import re
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from pathlib import Path
 
 import msgspec
 import numpy as np
 
 from gpsl.audit.replay.epoch_replay import UINT32
-from gpsl.audit.upload_lookup import SampleUpload, find_uploads
+from gpsl.audit.upload_lookup import FindIndex, SampleUpload, find_uploads
+from gpsl.client.connection.chain import HEAD_NAME
 from gpsl.client.datasets.sample_list import is_digest_of_ids, read_sample_ids
 from gpsl.client.records import (
     CHAIN_FILE_NAME,
     list_record_files,
     merge_revisions,
     read_invalidated_ranges,
+    read_previous_run_ids,
     read_sample_records,
 )
+from gpsl.client.upload_records import PROGRESS_FILE_PREFIX
 from gpsl.errors import GpslError
-from gpsl.ledger.chain import ChainFile, find_attempt_starts, find_first_invalid_link
+from gpsl.ledger.chain import (
+    LINK_BYTES,
+    ChainError,
+    ChainFile,
+    encode_header,
+    find_attempt_starts,
+    find_first_invalid_link,
+)
 from gpsl.storage.records import RECORD_HEADER, iterate_records
 
 MAX_SIMILAR_IDS = 5
@@ -49,8 +59,10 @@ class SampleLookup(msgspec.Struct, frozen=True):
     similar_ids: list[str]
     """If the id is in no list, some listed ids that may be another spelling of its path."""
     damaged_files: dict[str, int]
-    """For each file with a corrupt or torn record, the offset of that record."""
+    """For each file with a corrupt, torn or lost record or link, the offset of the first."""
     uploads: list[SampleUpload]
+    missing_files: list[str] = []
+    """The files and run directories that the remaining records imply."""
 
     @property
     def is_trained(self) -> bool:
@@ -76,19 +88,26 @@ def find_sample_uses(sample_id: str, lists_directory: Path, records_directory: P
             similar_ids.update(itertools.islice(_find_similar_ids(sample_id, ids), MAX_SIMILAR_IDS))
         return None, False
 
+    uses: set[SampleUse] = set()
+    uploads: list[SampleUpload] = []
+    damaged_files: dict[str, int] = {}
+    missing_files: list[str] = []
     try:
-        directories = [
-            path for path in records_directory.iterdir() if _RUN_DIRECTORY_PATTERN.fullmatch(path.name)
-        ]
-        directories = [path for path in directories if list_record_files(path)]
-        uses = {use for directory in directories for use in _search_run(directory, find_index)}
-        paths = sorted(path for directory in directories for path in list_record_files(directory))
-        uploads = [upload for path in sorted(directories) for upload in find_uploads(path, find_index)]
-        damaged_files = {str(path): offset for path in paths if (offset := _find_damage(path)) is not None}
+        paths = sorted(records_directory.iterdir())
+        directories = [path for path in paths if _RUN_DIRECTORY_PATTERN.fullmatch(path.name)]
+        if not any(map(_list_evidence_files, directories)):
+            raise GpslError(f"{records_directory} holds no records of a run; expected one client's records")
+        for directory in directories:
+            damaged_files |= _find_damaged_files(directory)
+            missing_files += map(str, _find_missing_files(directory))
+            uses.update(_search_run(directory, find_index, damaged_files))
+            prefix = str(directory / PROGRESS_FILE_PREFIX)
+            has_all_reports = not any(path.startswith(prefix) for path in (*damaged_files, *missing_files))
+            used_epochs = {use.epoch for use in uses if use.is_committed and use.run_id == directory.name}
+            run_uploads = find_uploads(directory, find_index, has_all_reports)
+            uploads += [upload for upload in run_uploads if upload.epoch not in used_epochs]
     except OSError as error:
         raise GpslError(f"cannot read {error.filename}: {error.strerror}") from error
-    if not directories:
-        raise GpslError(f"{records_directory} holds no records of a run; expected one client's records")
     suggestions = [] if listed_digests else sorted(similar_ids)[:MAX_SIMILAR_IDS]
     return SampleLookup(
         sample_id,
@@ -98,6 +117,7 @@ def find_sample_uses(sample_id: str, lists_directory: Path, records_directory: P
         suggestions,
         damaged_files,
         uploads,
+        missing_files,
     )
 
 
@@ -128,8 +148,32 @@ def format_lookup(lookup: SampleLookup) -> str:
             "If the Task has no sample ids, pass a dataset index."
         )
     for path, offset in lookup.damaged_files.items():
-        lines.append(f"{path} was not searched from byte {offset:,} on: its record there is corrupt or torn")
+        lines.append(f"{path} was not searched from byte {offset:,} on: its record there is corrupt or lost")
+    lines += [f"{path} was not searched: it is missing" for path in lookup.missing_files]
+    if not lookup.is_trained and (lookup.unsearched_epochs or lookup.damaged_files or lookup.missing_files):
+        lines.append("the sample's use is unknown, because these records are incomplete")
     return "\n".join(lines)
+
+
+def _list_evidence_files(directory: Path) -> list[Path]:
+    return [*list_record_files(directory), *sorted(directory.glob(f"{PROGRESS_FILE_PREFIX}-*"))]
+
+
+def _find_damaged_files(directory: Path) -> dict[str, int]:
+    offsets = {str(path): _find_damage(path) for path in _list_evidence_files(directory)}
+    return {path: offset for path, offset in offsets.items() if offset is not None}
+
+
+def _find_missing_files(directory: Path) -> list[Path]:
+    """A client numbers each kind of file from 0, and names the previous run in a marker file."""
+    paths = _list_evidence_files(directory)
+    expected = {directory.parent / run_id for run_id in read_previous_run_ids(directory)}
+    expected.update([directory / CHAIN_FILE_NAME] if paths else ())
+    for path in paths:
+        prefix, _, number = path.name.partition("-")
+        if re.fullmatch("[0-9]{6}", number) and int(number):
+            expected.add(directory / f"{prefix}-{int(number) - 1:06d}")
+    return sorted(path for path in expected if not path.exists())
 
 
 def _find_damage(path: Path) -> int | None:
@@ -147,12 +191,17 @@ def _find_similar_ids(sample_id: str, ids: list[str]) -> Iterator[str]:
             yield listed_id
 
 
-def _search_run(
-    directory: Path, find_index: Callable[[str, int, bytes], tuple[int | None, bool]]
-) -> Iterator[SampleUse]:
-    link_count, attempt_starts = _read_history(directory)
-    files = list(read_sample_records(directory))
-    records = (record for _, file_records in files for record in file_records)
+def _search_run(directory: Path, find_index: FindIndex, damaged_files: dict[str, int]) -> Iterator[SampleUse]:
+    """Add the chain file to `damaged_files` if a link is invalid or lost."""
+    files = list(read_sample_records(directory))  # A running client writes each link before its records.
+    records = [record for _, file_records in files for record in file_records]
+    path, has_head = directory / CHAIN_FILE_NAME, (directory / HEAD_NAME).exists()
+    link_count, attempt_starts, damage_offset = _read_history(directory)
+    is_truncated = not has_head and any(record.link_count > link_count for record in records)
+    if damage_offset is None and is_truncated and path.exists():
+        damage_offset = path.stat().st_size
+    if damage_offset is not None:
+        damaged_files[str(path)] = damage_offset
     for record in merge_revisions(records, read_invalidated_ranges(directory)):
         is_committed = record.window + 1 < link_count
         start_count = bisect.bisect_left(attempt_starts, (record.window + 2,))
@@ -170,10 +219,18 @@ def _search_run(
                 yield SampleUse(directory.name, step, epoch, is_committed, is_dataset_index)
 
 
-def _read_history(directory: Path) -> tuple[int, tuple[tuple[int, int], ...]]:
-    """Return the number of valid links in the client's history, and their `ChainPrefix.attempt_starts`."""
-    if not (directory / CHAIN_FILE_NAME).exists():
-        return 0, ()
-    chain = ChainFile(directory / CHAIN_FILE_NAME)
+def _read_history(directory: Path) -> tuple[int, tuple[tuple[int, int], ...], int | None]:
+    """Return the count and the `attempt_starts` of the client's valid links, and the offset of any damage."""
+    if not (path := directory / CHAIN_FILE_NAME).exists():
+        return 0, (), None
+    try:
+        chain = ChainFile(path)
+    except ChainError:
+        return 0, (), 0
     link_count = find_first_invalid_link(chain, bytes.fromhex(directory.name))
-    return link_count, find_attempt_starts(chain, link_count)
+    offset = len(encode_header(chain.prefix)) + (link_count - chain.prefix.link_count) * LINK_BYTES
+    return (
+        link_count,
+        find_attempt_starts(chain, link_count),
+        offset if offset < path.stat().st_size else None,
+    )

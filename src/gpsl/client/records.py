@@ -34,7 +34,7 @@ from gpsl.storage.records import encode_record, iterate_records
 
 logger = logging.getLogger(__name__)
 
-RECORDS_FORMAT_VERSION = 3
+RECORDS_FORMAT_VERSION = 4
 RECORDED_DIGEST_BYTES = 16
 MAX_RECORDED_LABEL_BYTES = 1024
 MAX_HEADER_BYTES = 4096
@@ -173,6 +173,11 @@ def get_previous_run_path(run_directory: Path, previous_run_id: bytes) -> Path:
 def write_previous_run_id(run_directory: Path, previous_run_id: bytes) -> None:
     if previous_run_id and not (path := get_previous_run_path(run_directory, previous_run_id)).exists():
         path.touch()
+
+
+def read_previous_run_ids(run_directory: Path) -> list[str]:
+    """Return them in hexadecimal. A run has at most one."""
+    return [path.name.rpartition("-")[2] for path in run_directory.glob("previous-run-?*")]
 
 
 def write_invalidated_range(run_directory: Path, invalidated_range: InvalidatedWindowRange) -> None:

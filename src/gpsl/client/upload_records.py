@@ -11,7 +11,7 @@ from pathlib import Path
 import msgspec
 
 from gpsl.client.records import UPLOAD_FILE_PREFIX, RecordsHeader, read_record_files
-from gpsl.ledger.commands import PositionRange
+from gpsl.ledger.commands import PositionRange, PositionSet
 
 PROGRESS_FILE_PREFIX = "progress"
 
@@ -56,6 +56,8 @@ class ProgressRecord(msgspec.Struct, array_like=True):
     passed_positions: PositionRange | None
     dropped_positions: list[PositionRange]
     replaced_positions: list[PositionRange] = []
+    void_positions: list[PositionSet] | None = None
+    """Formats 1 to 3 lack it."""
 
 
 def read_upload_records(run_directory: Path) -> Iterator[tuple[RecordsHeader, list[UploadRecord]]]:

@@ -163,6 +163,7 @@ class ClientWorker:
                 progress.passed_positions,
                 progress.dropped_positions,
                 progress.replaced_positions,
+                progress.void_positions,
             )
         )
 

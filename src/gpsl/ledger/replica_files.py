@@ -1,7 +1,7 @@
 """A replica's state directory. Everything outside `consensus/` can be rebuilt from the log.
 
 `snapshot` is one checksummed record: a version byte and the `ClusterState` in MessagePack.
-Formats 1 to 6 lack fields that follow from earlier entries, so their state is replayed from the log.
+Formats 1 to 7 lack fields that follow from earlier entries, so their state is replayed from the log.
 """
 
 import errno
@@ -21,7 +21,7 @@ from gpsl.storage.records import encode_record, iterate_records
 
 logger = logging.getLogger(__name__)
 
-SNAPSHOT_FORMAT_VERSION = 7
+SNAPSHOT_FORMAT_VERSION = 8
 
 
 class _SnapshotPosition(msgspec.Struct):

@@ -100,6 +100,8 @@ class RunState(msgspec.Struct):
     """The clients that any evaluation of this run has covered."""
     split_summaries: dict[int, bytes] = {}
     """The split summary of each client's last committed inventory, in this run or an earlier one."""
+    earlier_split_summaries: dict[int, bytes] = {}
+    """In an evaluation, those of the earlier training runs. The next run inherits these instead."""
     last_epoch_counts: EpochCounts | None = None
     """Set once `epoch` is the one after the last, which only lends samples to the last step."""
     schedule: WindowSchedule | None = None
@@ -136,6 +138,8 @@ class RunState(msgspec.Struct):
     """Whether the row store has supplied a committed window."""
     dropped_positions: dict[int, list[commands.PositionRange]] = {}
     """By client, those that its absences have dropped. An empty allocation stands for a whole epoch."""
+    void_positions: dict[int, list[commands.PositionSet]] = {}
+    """By client, those of the unreadable and the discarded samples of each epoch."""
     replaced_positions: dict[int, list[commands.PositionRange]] = {}
     """By client, the heads that a run's last step has used of sample lists which a continuation replaced."""
 

@@ -156,7 +156,11 @@ class ClusterState(msgspec.Struct):
             and not any(previous.max_sample_counts.values())
         ):
             run.earlier_max_sample_counts = previous.earlier_max_sample_counts  # It loaded no training data.
-        run.split_summaries = dict(previous.split_summaries)
+        summaries = (
+            previous.earlier_split_summaries if previous.settings.is_evaluation else previous.split_summaries
+        )
+        run.split_summaries = dict(summaries)
+        run.earlier_split_summaries = summaries if command.settings.is_evaluation else {}
         if predecessor is None:
             # Earlier releases counted a run that had lost its pool as finished.
             assert previous.is_finished or previous.get_remaining_samples() == 0

@@ -5,11 +5,12 @@ from typing import Annotated
 import msgspec
 from msgspec import Meta
 
-from gpsl.ledger.commands import Allocation, PositionRange
+from gpsl.ledger.commands import Allocation, PositionRange, PositionSet
 from gpsl.transport.framing import Message
 
 MAX_RECHECK_INTERVAL_S = 300.0
 MAX_CHANGED_RANGES = 1024
+MAX_VOID_POSITION_BYTES = 2**18
 
 _Count = Annotated[int, Meta(ge=0, lt=2**32)]
 
@@ -37,6 +38,8 @@ class RowProgress(Message, tag="RowProgress"):
     """The client checks that their samples are unchanged."""
     replaced_positions: list[PositionRange] = msgspec.field(default_factory=list)
     """Those that have committed under a sample list which a continuation has replaced within its epoch."""
+    void_positions: list[PositionSet] | None = None
+    """Those of all epochs' unreadable and discarded samples. None above `MAX_VOID_POSITION_BYTES`."""
 
 
 class RowsChanged(Message, tag="RowsChanged"):

@@ -66,7 +66,7 @@ class RunChecker:
         self._extended_total_steps = None
         self.used_samples = {}
         """A dict, to keep the order of use."""
-        self._listed_samples, self._stored_samples, self._dropped_samples = set(), set(), set()
+        self._listed_samples, self._stored_samples = set(), set()
         self._recorded_drops = Counter()
         self._first_sample_counts = None
         self._has_membership_events = False
@@ -222,12 +222,15 @@ class RunChecker:
         self._coverage[f"trials: {verdict}"] += 1
 
     def check_progress(self, client, progress):
-        """A client's lookup takes a readable sample as trained if its position is passed and not dropped."""
+        """A client's lookup takes a sample as trained if its position is passed, and not dropped or void."""
         used = list(self.used_samples)[: progress.step * self._training.batch_size]
         passed, dropped = (
             {s for positions in ranges if positions for s in self._list_samples(client, positions)}
             for ranges in ([progress.passed_positions], progress.dropped_positions)
         )
+        for entry in progress.void_positions:
+            samples = self._list_samples(client, commands.PositionRange(entry.allocation, 0, None))
+            dropped.update(samples[position] for position in memoryview(entry.positions).cast("I"))
         absent_epochs = {p.allocation.epoch for p in progress.dropped_positions if not p.allocation.digest}
         trained = {s for s in self._listed_samples if s.client == client and s.epoch < progress.epoch}
         trained = {s for s in (trained | passed) - dropped if s.epoch not in absent_epochs}
@@ -236,7 +239,7 @@ class RunChecker:
             sample for sample in self._stored_samples.intersection(used) if sample.client == client
         } - trained
         require(not hidden, f"client {client} is not told that {hidden} were trained on")
-        false = trained.difference(used, self._dropped_samples)
+        false = trained.difference(used)
         require(not false, f"client {client} is told that the unused {false} were trained on")
 
     def _list_samples(self, client, positions):
@@ -601,7 +604,6 @@ class RunChecker:
             )
             epoch.drop_sample(sample)
             self._recorded_drops[client] += is_remaining
-            self._dropped_samples.add(sample)
 
     def _discard_samples(self, positions):
         epoch = self.epoch
@@ -612,7 +614,6 @@ class RunChecker:
             )
             epoch.drop_sample(sample)
             self._discarded_samples.add(sample)
-            self._dropped_samples.add(sample)
             self._recorded_drops[client] += 1
 
     def _remove_client(self, client, invalidated_range):

@@ -81,7 +81,7 @@ from gpsl.ledger.commands.roster import (
     RevokeCertificates,
     RevokeClient,
 )
-from gpsl.ledger.commands.stored_rows import InvalidateRows, PositionRange
+from gpsl.ledger.commands.stored_rows import InvalidateRows, PositionRange, PositionSet
 from gpsl.ledger.commands.windows import (
     CommitWindow,
     DiscardSealedWindows,
@@ -126,6 +126,7 @@ __all__ = [
     "OpenEpoch",
     "PauseRun",
     "PositionRange",
+    "PositionSet",
     "Predecessor",
     "PublishWeights",
     "QueueRun",

@@ -14,6 +14,14 @@ class PositionRange(msgspec.Struct, frozen=True, array_like=True):
     stop: int
 
 
+class PositionSet(msgspec.Struct, frozen=True, array_like=True):
+    """Any positions in the sample order of one client and epoch."""
+
+    allocation: Allocation
+    positions: bytes
+    """As uint32."""
+
+
 class InvalidateRows(BaseCommand, frozen=True, tag="InvalidateRows"):
     """Makes every replica delete stored rows whose samples have changed. It changes no batch."""
 

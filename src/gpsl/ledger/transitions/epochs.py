@@ -74,6 +74,8 @@ def reopen_epoch(run: RunState, command: commands.ReopenEpoch) -> None:
         passed = run.get_passed_positions(client)
         if allocation and passed and passed.allocation.digest != allocation.digest:
             run.replaced_positions.setdefault(client, []).append(passed)
+    for sets in run.void_positions.values():  # The new sampler has no void slots.
+        sets[:] = [entry for entry in sets if entry.allocation.epoch != previous.index]
     _set_epoch(run, previous.index, command.merge_allocations(previous.allocations))
     _end_departures(run, command.allocations)
     for client in filter(previous.get_allocation, run.departures):

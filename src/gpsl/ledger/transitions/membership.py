@@ -49,9 +49,18 @@ def record_leave(run: RunState, command: commands.RecordLeave) -> None:
 def drop_samples(run: RunState, command: commands.DropSamples) -> None:
     assert run.epoch
     void_opening(run)
-    run.epoch.sampler.drop_samples(command.client, command.positions, command.is_substituted)
+    drop_positions(run, command.client, command.positions, command.is_substituted)
     if not command.is_substituted:
         run.gradient_exponents = run.committed_gradient_exponents
+
+
+def drop_positions(run: RunState, client: int, positions: list[int], is_substituted: bool = True) -> None:
+    assert run.epoch
+    run.epoch.sampler.drop_samples(client, positions, is_substituted)
+    if allocation := run.epoch.get_allocation(client):
+        sets = run.void_positions.setdefault(client, [])
+        earlier = sets.pop().positions if sets and sets[-1].allocation == allocation else b""
+        sets.append(commands.PositionSet(allocation, earlier + np.array(positions, INDEX_DTYPE).tobytes()))
 
 
 def drop_missed_samples(run: RunState, command: commands.DropMissedSamples) -> None:

@@ -3,6 +3,7 @@
 from gpsl.ledger import commands
 from gpsl.ledger.run_state import RunState
 from gpsl.ledger.transitions.epochs import void_opening
+from gpsl.ledger.transitions.membership import drop_positions
 
 
 def seal_window(run: RunState, command: commands.SealWindow) -> None:
@@ -24,7 +25,7 @@ def discard_sealed_windows(run: RunState, command: commands.DiscardSealedWindows
     void_opening(run, is_tail_discarded=True)
     counts = run.epoch.discarded_counts
     for client, positions in command.positions.items():
-        run.epoch.sampler.drop_samples(client, positions)
+        drop_positions(run, client, positions)
         counts[client] = counts.get(client, 0) + len(positions)
     run.discarded_sample_count += command.sample_count
     unseal_windows(run, run.window_count + command.kept_window_count)

@@ -7,6 +7,7 @@ import functools
 
 from gpsl.ledger.commands import InvalidateRows
 from gpsl.protocol.stored_rows import (
+    MAX_VOID_POSITION_BYTES,
     RowProgress,
     RowsChanged,
     RowsInvalidated,
@@ -52,10 +53,18 @@ class Rechecks:
         ]
         epoch, dropped_positions = run.epoch.index if run.epoch else 0, run.dropped_positions.get(client, [])
         replaced_positions = run.replaced_positions.get(client, [])
+        void_positions = run.void_positions.get(client, [])
+        void_bytes = sum(len(entry.positions) for entry in void_positions)
         self._leader.sessions.send_request(
             client,
             RowProgress(
-                run.step_count, epoch, positions, dropped_positions, stored_ranks, replaced_positions
+                run.step_count,
+                epoch,
+                positions,
+                dropped_positions,
+                stored_ranks,
+                replaced_positions,
+                void_positions if void_bytes <= MAX_VOID_POSITION_BYTES else None,
             ),
         )
 

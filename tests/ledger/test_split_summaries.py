@@ -1,0 +1,17 @@
+"""A client without its state directory restores its split from the summary that a run inherits."""
+
+from gpsl.ledger import commands
+from gpsl.ledger.state import ClusterState
+from gpsl.settings import RunSettings
+
+
+def test_evaluations_do_not_replace_the_summary_of_the_last_training_run():
+    state, inherited = ClusterState(), []
+    for index, is_evaluation in enumerate([True, False, True, True, False, False]):
+        state.apply_command(
+            commands.StartRun(bytes([index]), RunSettings(is_evaluation=is_evaluation), None), b""
+        )
+        inherited.append(state.run.split_summaries.get(0))
+        state.run.split_summaries[0] = bytes([index])
+        state = ClusterState.decode_snapshot(state.encode_snapshot())
+    assert inherited == [None, None, b"\1", b"\1", b"\1", b"\4"]
