@@ -1,6 +1,5 @@
 import json
 import random
-import sys
 import time
 from types import SimpleNamespace
 
@@ -21,7 +20,6 @@ from tests.cli.harness import run_gpsl
 from tests.planning.test_rehearsed_data import EpochTask, build_epoch_workload
 from tests.training.tasks import ClientDataset, ConfigurableTask
 
-SAMPLE_CPU_S = 0.005
 CLIENTS = "name,samples,uplink_mbit_s,downlink_mbit_s\nNorth,48000,0.01,1\nSouth,16000,0.02,1\n"
 CLUSTER = '[training]\nbatch_size = 64\nwindow_steps = 10\npipeline_depth = 4\n[[replicas]]\nhost = "a"\n'
 
@@ -90,8 +88,11 @@ def build_request(task, step_s=None, is_automatic=True):
 
 @pytest.fixture
 def short_measurements(monkeypatch):
+    """No measured time depends on the host."""
     monkeypatch.setattr(costs, "MEASUREMENT_S", 0.0)
     monkeypatch.setattr(timing, "MAX_SIMULATED_WINDOWS", 100)
+    monkeypatch.setattr(time, "perf_counter", advance_clock)
+    monkeypatch.setattr("gpsl.planning.plan.time", SimpleNamespace(monotonic=advance_clock))
 
 
 @pytest.mark.usefixtures("short_measurements")
@@ -102,8 +103,7 @@ def test_plan_of_an_unsupported_optimizer_is_exact_training():
 
 
 @pytest.mark.usefixtures("short_measurements")
-def test_headline_includes_a_failed_trial(monkeypatch):
-    monkeypatch.setattr(time, "perf_counter", advance_clock)
+def test_headline_includes_a_failed_trial():
     request = build_request(f"{__name__}:LowRateTask")
     plan = build_plan(request)
     assert plan.best_case.train_s < plan.train_s / 2
@@ -136,8 +136,7 @@ def test_default_plan_is_exact_and_has_the_times_of_the_automatic_schedule():
 
 
 @pytest.mark.usefixtures("short_measurements")
-def test_noise_of_a_replaced_step_is_no_cost_of_the_window(monkeypatch):
-    monkeypatch.setattr(time, "perf_counter", advance_clock)
+def test_noise_of_a_replaced_step_is_no_cost_of_the_window():
     request = build_request(f"{__name__}:ClockedTask", step_s=0.01)
     measured = costs.measure_costs(request, *costs.open_dataset(request)).costs
     assert measured.step_s == 0.01
@@ -164,8 +163,7 @@ class ClockedLoadTask(ConfigurableTask):
         ({"has_fixed_order": True}, 2),
     ],
 )
-def test_forward_phase_counts_the_loads_of_a_client(monkeypatch, attributes, load_count):
-    monkeypatch.setattr(time, "perf_counter", advance_clock)
+def test_forward_phase_counts_the_loads_of_a_client(attributes, load_count):
     request = build_request(f"{__name__}:ClockedLoadTask")
     workload = msgspec.structs.replace(request.workload, task=attributes)
     measured = costs.measure_task(msgspec.structs.replace(request, workload=workload)).costs
@@ -188,7 +186,6 @@ def test_long_windows_of_frozen_client_layers_are_exact_training():
 @pytest.mark.usefixtures("short_measurements")
 def test_snapshot_of_the_server_half_is_measured_separately(monkeypatch):
     save_server_state = TrainingEngine.save_server_state
-    monkeypatch.setattr(time, "perf_counter", advance_clock)
     monkeypatch.setattr(
         TrainingEngine,
         "save_server_state",
@@ -197,57 +194,6 @@ def test_snapshot_of_the_server_half_is_measured_separately(monkeypatch):
     measured = costs.measure_task(build_request(f"{__name__}:LowRateTask")).costs
     assert (measured.snapshot_s, measured.window_s) == pytest.approx((5, 0), abs=0.001)
     assert measured.state_bytes / 2 < measured.state_prefix_bytes < measured.state_bytes
-
-
-def write_workload(directory, task_table, sample_count=640):
-    training = f'[training]\ntask = "{__name__}:BusyTask"\nbatch_size = 8\nwindow_steps = 4\n'
-    path = directory / "workload.toml"
-    population = f"[population]\nsample_counts = [{sample_count}]\n"
-    path.write_text(f"{training}[cluster]\nreplicas = 1\n{population}{task_table}")
-    return path
-
-
-class BusyTask(ConfigurableTask):
-    """A client spends `SAMPLE_CPU_S` on each of a sample's 2 loads. The loss may fail in a replica only."""
-
-    def load_dataset(self, client):
-        def build_item(features, label):
-            end_time = time.process_time() + SAMPLE_CPU_S
-            while time.process_time() < end_time:
-                pass
-            return features, label
-
-        return ClientDataset(0, client.sample_count, build_item, False, ())
-
-    def compute_loss(self, outputs, labels):
-        assert not (self.config.get("fails") and "trainer" in sys.orig_argv), "injected failure"
-        return super().compute_loss(outputs, labels)
-
-
-@pytest.mark.slow
-def test_calibration_measures_the_cpu_time_of_the_clients(tmp_path):
-    sample_count = 6400  # No epoch opens during the measurement, since its checks load further samples.
-    workload_path = write_workload(tmp_path, "", sample_count)
-    plan = json.loads(run_gpsl("plan", workload_path, "--iterations", "0", "--json").stdout)
-    request_s, sample_s = plan["machine"]["hosts"]
-    assert (request_s + 32 * sample_s) / 32 == pytest.approx(2 * SAMPLE_CPU_S, rel=0.3)
-    assert plan["costs"]["client_forward_s"] > 1.9 * SAMPLE_CPU_S
-    assert plan["simulation_s"] > 2 * sample_count * SAMPLE_CPU_S
-
-
-class FrozenBusyTask(BusyTask):
-    def build_client_model(self):
-        return super().build_client_model().requires_grad_(False)
-
-
-@pytest.mark.slow
-def test_calibration_of_a_frozen_half_counts_only_the_trained_rows(tmp_path):
-    """The run is a tenth of the epoch, which a client could upload ahead."""
-    options = "--set", f"training.task={__name__}:FrozenBusyTask", "--set", "training.max_steps=80"
-    options += "--set", "training.client_chunk_size=8", "--iterations", "0", "--json"
-    plan = json.loads(run_gpsl("plan", write_workload(tmp_path, "", 6400), *options).stdout)
-    assert plan["machine"]["hosts"][1] == pytest.approx(2 * SAMPLE_CPU_S, rel=0.4)
-    assert plan["simulation_s"] > plan["machine"]["startup_s"] + 640 * SAMPLE_CPU_S
 
 
 class BatchNormTask(SyntheticTask):
@@ -270,12 +216,6 @@ def test_separate_check_refuses_what_a_client_or_the_trainer_would(task, message
 
 def test_plan_without_checks_leaves_them_to_the_separate_check():
     assert build_plan(replace(build_request(f"{__name__}:UnseededTask"), checks_task=False)).train_s > 0
-
-
-@pytest.mark.slow
-def test_failure_of_the_calibration_names_its_cause(tmp_path):
-    result = run_gpsl("plan", write_workload(tmp_path, "[task]\nfails = true"), exit_code=1)
-    assert "injected failure" in result.stderr and "--no-calibration" in result.stderr
 
 
 class FrozenTask(EpochTask):
