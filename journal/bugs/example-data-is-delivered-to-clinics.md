@@ -1,0 +1,13 @@
+# The example images were delivered to every clinic
+
+Case: `example_data_is_delivered_to_clinics`. Found by an independent test of Task delivery.
+
+**Cause.** The packer did not know `--example-data`, so a directory of patient images inside `--task-dir` was packed.
+
+**Fix.** It omits every file that can be reached from `--example-data`, by device and inode, so links in either direction count. A `--task-dir` within the example data is refused.
+
+**Rejected.** Comparing contents, which would also find copies. It would omit a small table that both directories need.
+
+**Cost.** One `stat` for each example file. `run sign-task` needs the same option to get the same archive.
+
+**Tests.** `test_example_data_is_omitted_by_whichever_path_names_it` in tests/deployment/test_packages.py.
