@@ -47,6 +47,8 @@ class InventoryTaker:
             request.previous_allocation,
         )
         seed, client = training.get_order_seed(), self._source.client_index
+        if request.split_context.epoch:  # The opening of that epoch may not have committed yet.
+            epochs.set_training_epoch(request.split_context.epoch - 1)
         previous, previous_tail, tail = None, list[int](), list[int]()
         if previous_allocation and previous_allocation.epoch != request.epoch and request.tail_positions:
             previous = epochs.open_allocation(previous_allocation)
