@@ -4,6 +4,7 @@ Rules:
 - The rows that an open window lacks are *required*, and are requested whatever the store's size.
 - Other rows are requested in training order, up to the client's `Target`s.
 - A request is no longer than the client's lead, so all clients cover the next windows before any runs ahead.
+- A request's priority is the first window that may need its rows, because it cannot be raised later.
 - Each client has its own share of the bytes in transit, so a stalled one holds back no other.
 - After a failed request, the client's next one waits for a heartbeat interval or a new session.
 """
@@ -150,7 +151,6 @@ class UploadScheduler:
             or session.ahead_count >= MAX_AHEAD_REQUESTS
         ):
             return
-        window_rows = (run.schedule.window_steps if run.schedule else 1) * run.settings.training.batch_size
         for target, stream in self._iterate_open_targets(client, targets, weights):
             first_block = max(target.start // block_format.row_count, stream.first_block)
             stop_block = block_format.count_blocks(target.stop)
@@ -169,7 +169,7 @@ class UploadScheduler:
                 if stop <= start or session.ahead_count >= MAX_AHEAD_REQUESTS:
                     return
                 lead_rows = (start - first_block) * block_format.row_count * target.rows_per_rank
-                window = run.window_count + int(target.lead_rows + lead_rows) // window_rows
+                window = _estimate_first_window(run, target.lead_rows + lead_rows)
                 blocks = BlockRun(stream, start, stop)
                 self._add_request(blocks, target.allocation, weights, window, is_required=False)
 
@@ -249,3 +249,11 @@ class UploadScheduler:
                 local.RequestUploads([], self._store.layout, None if has_weights else weights.content)
             )
         batches[-1].uploads.append(local.Upload(client, request, transfer.destination))
+
+
+def _estimate_first_window(run: RunState, lead_rows: float) -> int:
+    """Assume the longest windows. Before the initialization, neither they nor the pool size are known."""
+    if run.initialization is None:
+        return 0
+    window_rows = run.initialization.pipeline.window_steps * run.settings.training.batch_size
+    return run.window_count + int(lead_rows) // window_rows
