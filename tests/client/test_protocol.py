@@ -214,3 +214,13 @@ def test_row_request_outlasts_an_attempt_but_not_its_session(is_session_ended):
     list(client.jobs[1])
     expected = [wire.RowPart(2, 0, get_weights(2), EMPTY, EMPTY, None), wire.RowFailure(2)]
     assert client.sent_messages == ([] if is_session_ended else expected)
+
+
+def test_only_the_last_waiting_inventory_request_of_each_epoch_is_answered():
+    client = Client()
+    client.worker.take_inventory = lambda request: wire.Inventory(request.request_id, 0, b"", (), None)
+    for request_id, epoch in enumerate([1, 0, 1, 1]):
+        client.receive_message(wire.InventoryRequest(request_id, epoch, None, []))
+    for job in client.jobs:
+        list(job)
+    assert [message.request_id for message in client.sent_messages[1:]] == [1, 3]

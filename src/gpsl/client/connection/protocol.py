@@ -9,6 +9,7 @@ Rules:
 - A weight gradient leaves the client only as fixed-point words, under the masks of its attempt and window.
 - After announcing its departure it serves only sealed windows, which cannot commit without it.
 - It answers every request anew, so a lost reply or a restart costs nothing but time.
+  An inventory request replaces a waiting one for the same epoch.
 - After a failure it tells the leader why, and joins again at the next heartbeat.
 """
 
@@ -165,6 +166,8 @@ class ClientProtocol:
         """Nor those of each uncommitted window."""
         self._row_weights = _EMPTY_WEIGHTS
         """The last ones in a `RowRequest` of the session, and their digest."""
+        self._inventory_requests: dict[int, wire.InventoryRequest] = {}
+        """The last one for each epoch, until the worker takes it."""
         self._unfinished_recheck: RowProgress | None = None
         self._rechecked_session: wire.Announcement | None = None
         self._discard_count = 0
@@ -340,7 +343,7 @@ class ClientProtocol:
             case _ if self._is_leaving:
                 pass
             case wire.InventoryRequest():
-                self._schedule(_CONTROL_PRIORITY, _defer_call(worker.take_inventory, message), lambda: True)
+                self._begin_inventory(worker, message)
             case wire.ReturnOffer():
                 self._schedule(
                     _CONTROL_PRIORITY, _defer_call(self._accept_return, worker, message), lambda: True
@@ -375,6 +378,15 @@ class ClientProtocol:
         if digest != spec.weights_digest:
             raise ChainError(f"the weights of window {spec.window} do not match their digest")
         return weights
+
+    def _begin_inventory(self, worker: Worker, request: wire.InventoryRequest) -> None:
+        requests = self._inventory_requests
+        requests[request.epoch] = request
+        self._schedule(
+            _CONTROL_PRIORITY,
+            _defer_call(lambda: worker.take_inventory(requests.pop(request.epoch))),
+            lambda: requests.get(request.epoch) is request,
+        )
 
     def _begin_forward(self, worker: Worker, request: wire.ForwardRequest) -> None:
         spec = request.spec

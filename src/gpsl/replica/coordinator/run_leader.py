@@ -7,7 +7,7 @@ pause or a failure discards the attempt and the round. A change of rows revises 
 
 import contextlib
 import enum
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
 from gpsl.errors import OLD_RUN_HINT
 from gpsl.ledger import commands
@@ -177,10 +177,13 @@ class RunLeader:
     def discard_speculation(self) -> None:
         self.pipeline = None
         self.reports.discard_attempt()
-        self.discard_round()
-
-    def discard_round(self) -> None:
         self.opener.discard_round()
+
+    def discard_round(self, changed_clients: Iterable[int]) -> None:
+        """The next round asks `changed_clients` again, even if their requests stay the same."""
+        self.opener.discard_round()
+        for client in changed_clients:
+            self.opener.requests.discard_answer(client)
 
     @contextlib.contextmanager
     def track_operator_commands(self) -> Iterator[None]:
@@ -194,6 +197,8 @@ class RunLeader:
             self.membership.timers.restart_progress_timers()  # No client can answer a discarded request.
         elif inventory and inventory.set_candidates(self.membership.get_candidates()):
             self.opener.initialization = None
+        if run.is_paused:
+            self.opener.requests.discard_all()  # Clients may correct their data during the pause.
         if run.is_deleted or (run.is_stopped and run.settings.is_evaluation):
             self.evaluation = None
         if len(run.accepted_input_clients) != accepted_count:
@@ -207,6 +212,7 @@ class RunLeader:
     def fail_run(self, error: str) -> None:
         """Pause the run with `error`. An operator can resume it after removing the cause."""
         self.discard_speculation()
+        self.opener.requests.discard_all()
         if not self.run.is_finished:
             self.proposer.propose(commands.PauseRun(self.run.step_count, error))
 

@@ -122,7 +122,7 @@ def _handle_client_event(leader: RunLeader, client: int, event: wire.ClientEvent
                 if leader.membership.may_refuse_return(client):
                     leader.membership.offer_return(client)
                 leader.membership.timers.record_progress(client)
-            elif leader.opener.inventory and event.request_id < leader.opener.inventory.request_id:
+            elif leader.opener.inventory and leader.opener.inventory.is_superseded(client, event.request_id):
                 leader.membership.timers.record_progress(client)  # Its load for this round begins only now.
         case wire.SumKey():
             if leader.changes.seals.add_key(client, event, leader.pipeline):
@@ -136,7 +136,9 @@ def _handle_client_event(leader: RunLeader, client: int, event: wire.ClientEvent
                 leader.membership.timers.record_problem(client)  # If it stays, it reloads in each session.
             inventory = leader.opener.inventory
             if event.reason == "announced" and inventory and client in inventory.inventories:
-                leader.discard_round()
+                leader.discard_round([client])
+            else:
+                leader.opener.requests.discard_answer(client)
             if event.reason == "announced" and leader.pipeline and leader.changes.repeats_sealed_windows:
                 leader.pipeline.requests.repeat_requests(client)  # It has discarded them.
             leader.membership.handle_leave(client, event)

@@ -10,11 +10,10 @@ from gpsl.ledger.commands import Allocation, OpenEpoch
 from gpsl.ledger.layout import Layout
 from gpsl.ledger.run_state import RunState
 from gpsl.protocol.client_messages import Inventory, InventoryRequest, SplitContext
+from gpsl.replica.coordinator.epoch.inventory_requests import InventoryRequests, count_eligible_samples
 from gpsl.replica.coordinator.membership.sessions import Sessions
 from gpsl.sampling.draws import MAX_POOL_SAMPLES, draw_head_slots
 from gpsl.sampling.sampler import Selection
-
-_ENCODED_INDEX_BYTES = 5
 
 
 class InventoryRound:
@@ -29,7 +28,9 @@ class InventoryRound:
         sessions: Sessions,
         now: float,
         offline_clients: Container[int] = (),
+        requests: InventoryRequests | None = None,
     ) -> None:
+        """`requests` has those of the earlier rounds."""
         self.started_at = now
         self.inventories: dict[int, Inventory] = {}
         self.missing_clients: set[int] = set()
@@ -44,6 +45,7 @@ class InventoryRound:
         self._run = run
         self._epoch = run.next_epoch_index
         self._sessions = sessions
+        self._requests = requests or InventoryRequests(sessions)
         self._tail_count = len(tail.clients) if tail and not run.is_epoch_provisional else 0
         self._tail_positions: dict[int, list[int]] = {}
         for client, position in (
@@ -89,15 +91,13 @@ class InventoryRound:
 
     def add_inventory(self, client: int, inventory: Inventory) -> bool:
         """Keep a valid answer to this round. Return whether it was one."""
-        eligible_count = _count_eligible_samples(inventory)
-        is_valid = all(index < inventory.sample_count for index in inventory.excluded) and all(
-            rank < eligible_count <= inventory.sample_count for rank in inventory.unreadable_ranks
-        )
-        if inventory.request_id != self.request_id or client not in self.missing_clients or not is_valid:
+        if client not in self.missing_clients or not self._requests.add_answer(client, inventory):
             return False
-        self.missing_clients.remove(client)
-        self.inventories[client] = inventory
+        self._accept_answer(client, inventory)
         return True
+
+    def is_superseded(self, client: int, request_id: int) -> bool:
+        return request_id < self.request_id and not self._requests.is_pending(client, request_id)
 
     def get_awaited_clients(self) -> set[int]:
         """A departed client enters if it answers, so it is awaited unless it is known to be offline."""
@@ -143,7 +143,7 @@ class InventoryRound:
         eligible_counts = np.zeros(roster_size, np.int64)
         unreadable: set[tuple[int, int]] = set()
         for client, inventory in self.inventories.items():
-            eligible_counts[client] = _count_eligible_samples(inventory)
+            eligible_counts[client] = count_eligible_samples(inventory)
             unreadable.update((client, rank) for rank in inventory.unreadable_ranks)
         slot_count = -self._tail_count % training.batch_size
         head = draw_head_slots(
@@ -171,7 +171,12 @@ class InventoryRound:
         allocation = self._run.epoch.get_allocation(client) if self._run.epoch else None
         context = build_split_context(self._run, client, self._run.step_count)
         request = InventoryRequest(self.request_id, self._epoch, allocation, positions, context)
-        self._sessions.send_request(client, request, _ENCODED_INDEX_BYTES * len(positions))
+        if answer := self._requests.request_inventory(client, request):
+            self._accept_answer(client, answer)
+
+    def _accept_answer(self, client: int, inventory: Inventory) -> None:
+        self.missing_clients.remove(client)
+        self.inventories[client] = inventory
 
     def _compute_limit(self, client_magnitudes: Iterable[float]) -> float | None:
         """Return the limit on a magnitude.
@@ -235,8 +240,3 @@ def collect_split_summaries(inventories: dict[int, Inventory]) -> dict[int, byte
 
 def describe_layout_mismatch(inventory: Inventory, layout: Layout | None) -> str:
     return f"its {inventory.sample_count} samples have {inventory.layout}, expected {layout}"
-
-
-def _count_eligible_samples(inventory: Inventory) -> int:
-    """Count the samples outside the tail, with the unreadable ones: which are known depends on timing."""
-    return inventory.sample_count - len(set(inventory.excluded)) + len(set(inventory.unreadable_ranks))

@@ -1,6 +1,5 @@
 """Opens the next epoch: runs an inventory round, and before the first epoch initializes the run."""
 
-import functools
 import logging
 from collections.abc import Callable
 from typing import NamedTuple
@@ -14,6 +13,7 @@ from gpsl.protocol import client_messages as wire
 from gpsl.replica.coordinator.environment import Environment
 from gpsl.replica.coordinator.epoch.blocks import propose_blocks
 from gpsl.replica.coordinator.epoch.inventory import InventoryRound, describe_layout_mismatch
+from gpsl.replica.coordinator.epoch.inventory_requests import InventoryRequests
 from gpsl.replica.coordinator.epoch.publisher import WeightsPublisher
 from gpsl.replica.coordinator.epoch.recorded_round import RecordedRound
 from gpsl.replica.coordinator.epoch.recorder import InventoryRecorder
@@ -58,6 +58,7 @@ class EpochOpener:
         self.pool_problem = ""
         self.guarded_loss: GuardedLoss | None = None
         self.recorder = InventoryRecorder(proposer, sessions)
+        self.requests = InventoryRequests(sessions)
         self._blocked_at: float | None = None
         self._needs_recount = False
         self._publisher = WeightsPublisher(proposer, prepared, environment)
@@ -74,6 +75,9 @@ class EpochOpener:
         self._run = proposer.proposed.run
 
     def discard_round(self) -> None:
+        """The next round reuses the answers, unless they have kept the epoch from opening."""
+        if self._blocked_at is not None:
+            self.requests.discard_all()
         self.inventory = self.initialization = self.guarded_loss = self._blocked_at = None
         self.pool_problem = ""
 
@@ -100,19 +104,12 @@ class EpochOpener:
                 propose_blocks(self._proposer, needs_slots=True)
                 return
         candidates, now = self._membership.get_candidates(), self._environment.get_time()
-        create_round = (
-            functools.partial(RecordedRound, self.recorder) if run.records_inventories else InventoryRound
-        )
-        self.inventory = create_round(
-            next(self._proposer.ids),
-            run,
-            tail,
-            candidates,
-            self._sessions,
-            now,
-            self._membership.presence.offline_clients,
-        )
-        if isinstance(self.inventory, RecordedRound):
+        offline_clients = self._membership.presence.offline_clients
+        arguments = next(self._proposer.ids), run, tail, candidates, self._sessions, now, offline_clients
+        if not run.records_inventories:
+            self.inventory = InventoryRound(*arguments, self.requests)
+        else:
+            self.inventory = RecordedRound(self.recorder, *arguments)
             epoch = run.next_epoch_index
             if self._needs_recount:
                 self.inventory.renew_inventories(candidates)
@@ -124,20 +121,25 @@ class EpochOpener:
     def handle_session_opened(self, client: int, is_new_process: bool) -> None:
         if not (client in self._run.departures or self._awaits_recorded_inventory(client)):
             self.recorder.repeat_request(client)
+        self.requests.handle_session_opened(client)
+        if is_new_process:
+            self.requests.discard_answer(client)
         if self.inventory:
             if is_new_process:
                 self.inventory.discard_inventory(client)
             self.inventory.handle_session_opened(client)
 
     def add_inventory(self, client: int, inventory: wire.Inventory) -> bool:
-        """Return whether the open round was waiting for `inventory`."""
+        """Return whether the open round, or without one the last, was waiting for `inventory`."""
         if client in self._run.departures and not self._awaits_recorded_inventory(client):
             self.recorder.cancel_request(client)  # A recorded inventory would bring the client back.
         if self.recorder.record_inventory(client, inventory):
             self._membership.timers.record_progress(client)
         elif isinstance(self.inventory, RecordedRound):
             return False
-        return bool(self.inventory and self.inventory.add_inventory(client, inventory))
+        if self.inventory is None:
+            return self.requests.add_answer(client, inventory)
+        return self.inventory.add_inventory(client, inventory)
 
     def complete_round(self) -> None:
         """Once every awaited client has answered, open the epoch, or set `pool_problem` or `guarded_loss`."""
@@ -191,6 +193,7 @@ class EpochOpener:
         interval_s = wire.get_heartbeat_interval_s(self._run.settings.cluster.departure_timeout_s)
         if self._blocked_at is not None and now > self._blocked_at + RECOUNT_HEARTBEATS * interval_s:
             self.inventory = self._blocked_at = None  # Count again: clients may have more samples by now.
+            self.requests.discard_all()
             self._membership.boundary_failures.clear()
             self._needs_recount = True
 

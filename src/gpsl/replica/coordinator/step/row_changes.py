@@ -10,7 +10,7 @@ A change that may affect a trained window passes these stages. Only one group of
 import functools
 import sys
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from typing import NamedTuple, Protocol
 
 from gpsl.ledger import commands
@@ -38,7 +38,7 @@ class Leader(Protocol):
     sessions: Sessions
 
     def discard_speculation(self) -> None: ...
-    def discard_round(self) -> None: ...
+    def discard_round(self, changed_clients: Iterable[int]) -> None: ...
 
 
 class RowChanges:
@@ -153,7 +153,7 @@ class RowChanges:
         run, pipeline = self._run, self._leader.pipeline
         exponents = run.gradient_exponents
         self._proposer.propose(command, operator=operator)
-        self._leader.discard_round()
+        self._leader.discard_round(_list_changed_clients(command))
         if pipeline is None or pipeline.is_boundary or run.is_finished or run.gradient_exponents != exponents:
             self._leader.discard_speculation()
         else:
@@ -191,6 +191,17 @@ class RowChanges:
         elif isinstance(command, commands.DeferClients):
             for client in command.clients:  # Its next session begins with an offer to return.
                 self._leader.sessions.abort_session(client, lambda: None)
+
+
+def _list_changed_clients(command: commands.Command) -> Iterable[int]:
+    match command:
+        case commands.DepartClients():
+            return [departure.client for departure in command.departures]
+        case commands.DeferClients():
+            return command.clients
+        case commands.DropSamples() | commands.VoidOpening():
+            return [command.client]
+    return []
 
 
 def build_invalidated_range(run: RunState, attempt: int = 0) -> commands.InvalidatedWindowRange:
