@@ -178,15 +178,16 @@ class Coordinator:
             if proposer := self.leadership.proposer:
                 awaited = leader.find_awaited_clients() if leader else (set(), 0.0)
                 session_count = len(leader.sessions) if leader else 0
-                self._reachability.run_leader_round(proposer.term, *awaited, session_count)
+                is_term_current = not self.health.is_consensus_silent
+                self._reachability.run_leader_round(proposer.term, *awaited, session_count, is_term_current)
             else:
                 is_ready = self.task.is_ready and not self._describe_problem()
                 self._reachability.run_follower_round(self.consensus_status.leader_id, is_ready)
         if self.leadership.run_leader and (run := self.state.run):
             if self.health.is_gateway_suspected(run.settings.cluster.departure_timeout_s):
                 return  # No client times out for a gateway.
-            if self.health.storage_problem:
-                return  # Nor while its requests wait for the chain file.
+            if self.health.storage_problem or self.health.is_consensus_silent:
+                return  # Nor while its requests wait for the chain file, or it gets no announcement.
             is_trainable = bool(self.task.prepared and self.task.prepared.gradient_sizes)
             self.leadership.call_run_leader(
                 lambda leader: self._client_hours.apply_hours(leader, is_trainable)

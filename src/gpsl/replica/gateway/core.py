@@ -23,6 +23,7 @@ from gpsl.protocol.package_messages import PackageRequest
 from gpsl.protocol.signed_revocations import RevocationSigner
 from gpsl.protocol.versions import MIN_PROTOCOL_VERSION, PROTOCOL_VERSION
 from gpsl.release import RELEASE, describe_mismatch
+from gpsl.replica.gateway.announcement_lease import AnnouncementLease
 from gpsl.replica.gateway.chain_feed import ChainFeed
 from gpsl.replica.gateway.history_queue import HistoryQueue, Timers
 from gpsl.replica.gateway.pacing import Flow, Pacer, Priority
@@ -73,6 +74,7 @@ class Gateway:
         self._revocations = signer and RevocationExchange(emit, signer)
         self._chain = ChainFeed(open_chain, self._handle_chain_damage)
         self._history = timers and HistoryQueue(self._chain, timers)
+        self._lease = AnnouncementLease(timers.get_time if timers else lambda: 0.0)
         self._relay = WindowRelay(emit, arena, self._chain, self._find_responsive_session)
         self._store = storage and StoreRelay(
             emit, storage, arena, self._chain, self._find_responsive_session, dial_peer
@@ -110,6 +112,7 @@ class Gateway:
         if frame_error:
             self._report_problem(peer, frame_error)
         self._peers.pop(peer.connection_id, None)
+        self._lease.remove_peer(peer)
         self._packages.end_download(peer)
         self._cancel_row_requests(peer)
         if peer.flow:
@@ -254,6 +257,7 @@ class Gateway:
                 elif session:
                     self._abort_peer(session)
             case local.ObserveClients():
+                self._update_lease(command.leader_term)
                 self._observe_clients(command)
             case local.ReplyToOperator():
                 if operator := self._peers.get(command.connection_id):
@@ -269,6 +273,7 @@ class Gateway:
                 self._chain.open_run(command.run_id, command.chain_leaves)
                 self._set_link_count(command.link_count)
                 self._packages.set_package(command.settings.package)
+                self._lease.renew_lease()
                 for peer in list(self._peers.values()):
                     self._announce_leadership(peer)
             case local.SettingsChanged() if leadership := self._leadership:
@@ -327,6 +332,13 @@ class Gateway:
             if self._history:
                 self._history.end_session(peer)
         self._sessions.clear()
+
+    def _update_lease(self, leader_term: int | None) -> None:
+        if self._leadership and self._leadership.term == leader_term:
+            for peer in self._lease.renew_lease():
+                self._announce_leadership(peer)
+        else:
+            self._lease.revoke_lease()
 
     def _observe_clients(self, command: local.ObserveClients) -> None:
         probes = dict(command.probed_clients)
@@ -399,6 +411,8 @@ class Gateway:
 
     def _announce_leadership(self, peer: Peer) -> None:
         if (leadership := self._leadership) is None or peer.client is None or peer.hello is None:
+            return
+        if self._lease.postpone_announcement(peer):
             return
         if not peer.hello.supports_version(version := leadership.settings.client_version):
             self._refuse_peer(

@@ -147,6 +147,8 @@ class ObserveClients(Message):
     clients: list[int]
     probed_clients: list[tuple[int, int | None]] = msgspec.field(default_factory=list)
     """Further clients, which also get a `Probe` with the given `unreachable_replica`."""
+    leader_term: int | None = None
+    """The term that this replica still leads, if any. It renews the `AnnouncementLease`."""
 
 
 class ReportTraffic(Message):

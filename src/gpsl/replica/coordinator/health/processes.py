@@ -47,6 +47,11 @@ class HealthMonitor:
         return self.consensus.inactivity.duration >= SUSPICION_TIMEOUT_S
 
     @property
+    def is_consensus_silent(self) -> bool:
+        """If so, the replica may have lost the leadership without learning of it."""
+        return self.consensus.silence.duration >= SUSPICION_TIMEOUT_S
+
+    @property
     def has_device_error(self) -> bool:
         return bool(self._device_problem)
 

@@ -97,7 +97,12 @@ class ReachabilityMonitor:
         broadcast_command(self._environment, command)
 
     def run_leader_round(
-        self, term: int, awaited_clients: Collection[int], waiting_s: float, session_count: int
+        self,
+        term: int,
+        awaited_clients: Collection[int],
+        waiting_s: float,
+        session_count: int,
+        is_term_current: bool = True,
     ) -> None:
         heard_clients, now = self._finish_round(), self._round_started_at
         if not self._evidence or session_count > self._peak_session_count:
@@ -121,6 +126,7 @@ class ReachabilityMonitor:
             self._send_message(peer_id, ProbeRequest(silent_clients, reconnecting_clients))
         self._transfer_leadership(term)
         command = ObserveClients(sorted({*observed, *self._missed_clients}))
+        command.leader_term = term if is_term_current else None
         if len(self.voter_ids) > 1:
             command.probed_clients = [(client, None) for client in silent_clients]
         broadcast_command(self._environment, command)
