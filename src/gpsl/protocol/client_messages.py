@@ -16,7 +16,7 @@ from gpsl.ledger.commands import Allocation, InvalidatedWindowRange, PositionRan
 from gpsl.ledger.layout import Layout
 from gpsl.protocol.chain_messages import ChainProof, HistoryRequest
 from gpsl.protocol.fixed_point import GradientFormat
-from gpsl.protocol.package_messages import PackagePart, PackageRequest
+from gpsl.protocol.package_messages import PackagePart, PackageProgress, PackageRequest
 from gpsl.protocol.signed_revocations import SignedRevocations
 from gpsl.protocol.stored_rows import RowProgress, RowsChanged, RowsInvalidated
 from gpsl.protocol.versions import MIN_PROTOCOL_VERSION, PROTOCOL_VERSION, convert_known_values
@@ -578,6 +578,7 @@ ClientMessage = (
     | UploadOffer
     | CancelUploads
     | PackageRequest
+    | PackageProgress
     | HistoryRequest
     | WindowReply
     | RowReply

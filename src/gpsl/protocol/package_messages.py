@@ -14,6 +14,10 @@ class PackageRequest(Message, tag="PackageRequest"):
     offset: Annotated[int, Meta(ge=0)]
 
 
+class PackageProgress(Message, tag="PackageProgress"):
+    """Sent with a heartbeat while parts arrive. Buffers on the way hide that from the leader."""
+
+
 class PackagePart(Message, tag="PackagePart"):
     digest: bytes
     offset: int

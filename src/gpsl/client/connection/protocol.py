@@ -36,7 +36,7 @@ from gpsl.protocol import error_codes
 from gpsl.protocol.chain_messages import ChainProof, HistoryRequest
 from gpsl.protocol.fixed_point import InvalidGradientError, encode_gradient
 from gpsl.protocol.masking import GradientMasker, add_sum_mask, encode_mask_context
-from gpsl.protocol.package_messages import PackagePart, PackageRequest
+from gpsl.protocol.package_messages import PackagePart, PackageProgress, PackageRequest
 from gpsl.protocol.stored_rows import RowProgress, RowsInvalidated, StoredRanks
 from gpsl.settings import RunSettings
 from gpsl.transport.key_agreement import MaskingKey
@@ -46,6 +46,8 @@ logger = logging.getLogger(__name__)
 PROBE_TIMEOUT_S = 3.0
 MIN_RECONNECT_INTERVAL_S = 2.0
 """A leader requests a reconnection only after a longer silence, so never for a newer connection."""
+MIN_DOWNLOAD_PROGRESS_BYTES = 1024
+"""Between two reports. Heartbeats alone take many intervals to reach it."""
 
 
 class Priority(NamedTuple):
@@ -150,6 +152,8 @@ class ClientProtocol:
         self._refused_at: float | None = None
         self._masker = masker
         self._packages = packages
+        self._reported_download_bytes: int | None = None
+        """The connection's received bytes at the last `PackageProgress`. None outside a download."""
         self._neighbor_keys: dict[int, MaskingKey] = {}
         self._announcements: dict[int, wire.Announcement] = {}
         self._connection_times: dict[int, float] = {}
@@ -193,6 +197,13 @@ class ClientProtocol:
 
     def report_load(self, report: wire.DatasetLoaded) -> None:
         self._send(report)
+
+    def report_download_progress(self, replica: int, received_bytes: int) -> None:
+        """Call it with each heartbeat to `replica`. `received_bytes` includes incomplete messages."""
+        reported_bytes = self._reported_download_bytes if replica == self.leader else None
+        if reported_bytes is not None and received_bytes >= reported_bytes + MIN_DOWNLOAD_PROGRESS_BYTES:
+            self._reported_download_bytes = received_bytes
+            self._send(PackageProgress())
 
     def handle_connected(self, replica: int, hello: wire.Hello = wire.HELLO) -> None:
         self._connection_times[replica] = self._environment.get_time()
@@ -276,7 +287,7 @@ class ClientProtocol:
         if self._worker is None:
             packages = None if self._is_leaving else self._packages
             if packages and (request := packages.request_package(announcement.settings)):
-                self._has_failed = False
+                self._has_failed, self._reported_download_bytes = False, 0
                 self._send(request)
                 return
             self._masker.begin_run(announcement.run_id)
@@ -568,6 +579,7 @@ class ClientProtocol:
         self._work.clear()
         if not keeps_session:
             self._discard_count, self._unfinished_recheck = self._discard_count + 1, None
+            self._reported_download_bytes = None
         for message in self.uploads.cancel_uploads(keeps_session):
             self._send(message)
 

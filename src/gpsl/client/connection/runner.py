@@ -425,10 +425,11 @@ class ClientRunner:
 
     def _handle_heartbeat_timer(self) -> None:
         self._apply_hours()
-        for link in list(self._links.values()):
+        for replica, link in list(self._links.items()):
             if link.silence.update_counter(link.connection.received_bytes) >= wire.SILENT_HEARTBEAT_LIMIT:
                 link.connection.abort()
             link.connection.send(wire.Heartbeat())
+            self.protocol.report_download_progress(replica, link.connection.received_bytes)
         self.protocol.handle_heartbeat_timer()
 
 

@@ -19,7 +19,7 @@ from gpsl.ledger.commands import DeclaredPolicy
 from gpsl.protocol import client_messages as wire
 from gpsl.protocol import error_codes, operator_messages
 from gpsl.protocol.chain_messages import HistoryRequest
-from gpsl.protocol.package_messages import PackageRequest
+from gpsl.protocol.package_messages import PackageProgress, PackageRequest
 from gpsl.protocol.signed_revocations import RevocationSigner
 from gpsl.protocol.versions import MIN_PROTOCOL_VERSION, PROTOCOL_VERSION
 from gpsl.release import RELEASE, describe_mismatch
@@ -138,7 +138,7 @@ class Gateway:
             elif peer.client is not None:
                 has_session = self._sessions.get(peer.client) is peer
                 is_downloading = self._packages.measure_progress(peer)
-                if (has_session or is_downloading) and not silent_intervals:
+                if is_downloading or (has_session and not silent_intervals):
                     contacts.append(peer.client)
                     if is_uploading or is_downloading or (peer.flow and peer.flow.is_waiting_for_budget):
                         queued_clients.append(peer.client)
@@ -188,7 +188,10 @@ class Gateway:
         elif isinstance(message, wire.Pong) and peer.flow:
             peer.flow.handle_pong(message)
         elif isinstance(message, wire.Join):
+            self._packages.end_download(peer)
             self._open_session(peer, peer.client, message)
+        elif isinstance(message, PackageProgress):
+            self._packages.record_progress(peer)
         elif isinstance(message, PackageRequest):
             if self._sessions.get(peer.client) is not peer:
                 self._packages.begin_download(peer, message)

@@ -5,6 +5,7 @@ Rules:
 - A part is read when it can be sent. Parts are paced, after all transfers of windows, and with the
   lowest target delay. The download with the lowest offset goes first, which keeps the slowest links busy.
 - A download that advances, or that waits for the gateway's budget, does not count towards a timeout.
+  It advances when a part is read or the client reports progress, and lasts until the client joins.
 """
 
 import dataclasses
@@ -24,13 +25,15 @@ BlobRangeReader = Callable[[bytes, int, int], bytes]
 """Takes a blob's digest, an offset and a byte count. Raises `BlobError`."""
 
 PARTS_PER_GROUP = 4
+REPORT_INTERVAL_COUNT = 2
+"""The heartbeat intervals that a `PackageProgress` covers, since the two timers are not in phase."""
 
 
 @dataclasses.dataclass
 class _Download:
     offset: int
-    has_advanced: bool = False
-    """Whether the download has advanced since the last `measure_progress`."""
+    covered_interval_count: int = 0
+    """For this many further calls of `measure_progress`, the download counts as advancing."""
 
 
 class PackageServer:
@@ -64,11 +67,16 @@ class PackageServer:
     def end_download(self, peer: Peer) -> None:
         self._downloads.pop(peer, None)
 
+    def record_progress(self, peer: Peer) -> None:
+        if download := self._downloads.get(peer):
+            download.covered_interval_count = REPORT_INTERVAL_COUNT
+
     def measure_progress(self, peer: Peer) -> bool:
         """Return whether `peer` has a download that it has not delayed since the last call."""
         if (download := self._downloads.get(peer)) is None:
             return False
-        has_advanced, download.has_advanced = download.has_advanced, False
+        has_advanced = download.covered_interval_count > 0
+        download.covered_interval_count -= has_advanced
         return has_advanced or bool(peer.flow and peer.flow.is_waiting_for_budget)
 
     def request_verification(self) -> None:
@@ -80,18 +88,12 @@ class PackageServer:
         self, peer: Peer, package: TaskPackage, download: _Download
     ) -> Iterator[PackagePart | wire.Refusal]:
         assert self._read_range
-        while self._downloads.get(peer) is download:
-            offset = download.offset
-            download.offset, download.has_advanced = (
-                min(offset + wire.MAX_PART_BYTES, package.byte_count),
-                True,
-            )
-            if download.offset == package.byte_count:
-                self.end_download(peer)
+        while self._downloads.get(peer) is download and (offset := download.offset) < package.byte_count:
+            download.offset = min(offset + wire.MAX_PART_BYTES, package.byte_count)
+            download.covered_interval_count = max(download.covered_interval_count, 1)
             try:
-                if offset < download.offset:
-                    content = self._read_range(package.digest, offset, download.offset - offset)
-                    yield PackagePart(package.digest, offset, memoryview(content))
+                content = self._read_range(package.digest, offset, download.offset - offset)
+                yield PackagePart(package.digest, offset, memoryview(content))
             except BlobError as error:
                 self.end_download(peer)
                 self.request_verification()
