@@ -114,6 +114,27 @@ def test_list_names_what_holds_the_queue():
     assert "ValueError: wrong shape" in operator.run_command("list").stdout
 
 
+@pytest.mark.parametrize(
+    ("phase", "waiting_s", "expected"),
+    [
+        ("training", 2.0, None),
+        ("starting", 60.0, "it has waited 60 s for client north; `gpsl clients drop` ends the wait"),
+        (
+            "finished",
+            60.0,
+            "its final evaluation has waited 60 s for client north; `gpsl run stop` ends the wait",
+        ),
+        ("stopped", 20.0, "its final evaluation has waited 20 s for client north"),
+    ],
+)
+def test_list_names_an_awaited_client_without_a_problem(phase, waiting_s, expected):
+    operator = FakeOperator(TRAINING, queued_runs=[EVALUATION])
+    awaited = [api.AwaitedClient("north", waiting_s)]
+    operator.status.leader = api.LeaderStatus(0, 1, awaited, "", [], {}, is_evaluating=True)
+    operator.status.run.phase, operator.status.run.is_stopped = phase, phase == "stopped"
+    assert json.loads(operator.run_command("list", "--json").stdout)[0]["problem"] == expected
+
+
 def test_wait_names_the_problems_of_clients(capsys, monkeypatch):
     monkeypatch.setattr(run_wait, "PROGRESS_INTERVAL_S", 0.0)
     status, final_status = build_status("01"), build_status("01")

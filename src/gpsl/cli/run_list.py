@@ -25,6 +25,7 @@ if TYPE_CHECKING:
 
 MIN_DELETED_PREFIX_LENGTH = 8
 """A shorter argument may be a name that no run has, such as "b", and would match another run's id."""
+MIN_SHOWN_WAIT_S = 10.0
 
 
 def list_runs(
@@ -90,14 +91,28 @@ def delete_run(
 
 def _find_problem(run: "RunStatus", leader: "LeaderStatus | None") -> str | None:
     """Return why the current run, and so the queue, does not advance."""
-    if run.is_stopped or run.phase == "finished":
+    has_ended = run.is_stopped or run.phase == "finished"
+    if run.error and not has_ended:
+        return run.error
+    if leader is None or (has_ended and not leader.is_evaluating):
         return None
-    if run.error or leader is None:
-        return run.error or None
     for name in (awaited.client for awaited in leader.awaited):
         if name in leader.client_problems:
             return f"client {name}: {leader.client_problems[name]}"
-    return leader.blocked_reason or None
+    if leader.blocked_reason:
+        return leader.blocked_reason
+    subject = "its final evaluation" if has_ended else "it"
+    if has_ended and leader.resumes_at:
+        return f"{subject} waits for the training hours"
+    if leader.awaited and (first := leader.awaited[0]).waiting_s >= MIN_SHOWN_WAIT_S:
+        others = f" and {leader.awaited_count - 1:,} more" if leader.awaited_count > 1 else ""
+        remedy = (
+            ""
+            if run.is_stopped
+            else f"; `{'gpsl run stop' if has_ended else 'gpsl clients drop'}` ends the wait"
+        )
+        return f"{subject} has waited {first.waiting_s:,.0f} s for client {first.client}{others}{remedy}"
+    return None
 
 
 def _describe_run(run: "PastRun", phase: str | None) -> dict[str, object]:

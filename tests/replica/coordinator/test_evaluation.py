@@ -11,7 +11,12 @@ from gpsl.ledger.early_stopping import EarlyStopping
 from gpsl.ledger.layout import RowType
 from gpsl.ledger.transitions import apply_run_command
 from gpsl.protocol import client_messages as wire
-from gpsl.replica.coordinator.evaluation import DISCONNECTED_TIMEOUT_S, Evaluation, select_checkpoint
+from gpsl.replica.coordinator.evaluation import (
+    DISCONNECTED_TIMEOUT_S,
+    MAX_STOPPED_TIMEOUT_S,
+    Evaluation,
+    select_checkpoint,
+)
 from gpsl.replica.messages import trainer_messages as trainer
 from gpsl.settings import RunSettings, TrainingSettings
 from tests.cli.image_task import IMAGE_SIZE
@@ -48,6 +53,49 @@ def test_disconnected_client_that_departs_during_an_evaluation_gets_a_shorter_ti
     leader.now = DISCONNECTED_TIMEOUT_S + 1
     assert finish_evaluation(leader, evaluation) is None
     apply_run_command(leader.run, DEPARTURE, b"")
+    assert finish_evaluation(leader, evaluation).missing_clients == [1]
+
+
+@pytest.mark.parametrize(
+    ("command", "is_connected", "timeout_s"),
+    [
+        (None, False, 86_400),
+        ("stop", False, DISCONNECTED_TIMEOUT_S),
+        ("stop", True, MAX_STOPPED_TIMEOUT_S),
+        ("revoke", False, DISCONNECTED_TIMEOUT_S),
+    ],
+)
+def test_operator_ends_the_wait_of_a_final_evaluation_with_a_store(command, is_connected, timeout_s):
+    leader = Leader(depth=1)
+    run, leader.send_to_gateway = leader.run, lambda gateway, command: None
+    run.settings = replace(
+        run.settings,
+        training=replace(run.settings.training, max_steps=0, max_prefetch_bytes=2**20),
+        cluster=replace(run.settings.cluster, departure_timeout_s=86_400),
+    )
+    if is_connected:
+        leader.sessions.open_session(1, 0)
+    options = {"is_revoked": lambda client: True} if command == "revoke" else {}
+    evaluation = Evaluation(7, run, run.latest_checkpoint, leader, leader.sessions, **options)
+    evaluation.handle_trainer_reply(trainer.EvaluationBegun(7, memoryview(leader.weights)))
+    send_reply(evaluation, 0)
+    run.is_stopped, leader.now = command == "stop", timeout_s - 1
+    assert run.is_finished and finish_evaluation(leader, evaluation) is None
+    leader.now += 2
+    assert finish_evaluation(leader, evaluation).missing_clients == [1]
+
+
+def test_timeout_continues_after_the_off_hours():
+    leader = Leader(depth=1)
+    evaluation = Evaluation(7, leader.run, leader.run.latest_checkpoint, leader, leader.sessions)
+    evaluation.handle_trainer_reply(trainer.EvaluationBegun(7, memoryview(leader.weights)))
+    send_reply(evaluation, 0)
+    leader.now = leader.run.settings.cluster.departure_timeout_s - 1
+    evaluation.set_suspended(True)
+    leader.now += 40_000
+    evaluation.set_suspended(False)
+    assert finish_evaluation(leader, evaluation) is None
+    leader.now += 2
     assert finish_evaluation(leader, evaluation).missing_clients == [1]
 
 

@@ -3,7 +3,7 @@ from unittest.mock import Mock
 import pytest
 
 from gpsl.ledger.commands import RecordTimers
-from gpsl.replica.coordinator.membership.timeouts import MAX_LOAD_TIMEOUTS, ClientTimers
+from gpsl.replica.coordinator.membership.timeouts import MAX_LOAD_TIMEOUTS, MAX_RETURN_WAIT_S, ClientTimers
 
 TIMEOUT_S = 30
 
@@ -83,3 +83,22 @@ def test_failovers_do_not_renew_the_limit_of_the_excluded_load_time(term_s):
 @pytest.mark.parametrize("term_s", [7, 30, 100])
 def test_reply_renews_the_inherited_limit_of_the_excluded_load_time(term_s):
     assert find_timeout_across_failovers(term_s, reply_times=range(119, 1000, 120)) is None
+
+
+def test_end_of_the_hours_restarts_only_the_wait_of_a_client_that_has_replied_and_is_in_contact():
+    timers, clients = ClientTimers(0), [0, 1, 2]
+    for client in (0, 1):
+        timers.record_progress(client)
+    for tick in range(1, 101):
+        timers.advance_time(tick / 5, clients, TIMEOUT_S)
+        for client in (0, 2):
+            timers.record_contact(client)
+    timers.suspend_timers(5000.0, (), TIMEOUT_S)
+    assert timers.find_awaited_clients(0.0) == {0, 1, 2} and timers.find_awaited_clients(19.0) == {1, 2}
+
+
+def test_each_period_awaits_an_offline_client_only_briefly_after_its_timeout():
+    timers = ClientTimers(0, RecordTimers({0: 90_000.0, 1: 90_000.0}))
+    timers.suspend_timers(1.0, {0}, 86_400)
+    elapsed_s = [timeout.elapsed_s for _, timeout in sorted(timers.find_timeouts([0, 1], 0.0).items())]
+    assert elapsed_s == [86_400 - MAX_RETURN_WAIT_S, 90_000]

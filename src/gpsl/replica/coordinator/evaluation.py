@@ -11,6 +11,7 @@ progress as missing, and its result is partial.
 As in training, a burst of unreadable samples may be an outage of the client's storage. A required evaluation
 repeats the request until `departure_timeout_s` has passed. So may an empty validation set of a client that
 had one, which the result then lists as missing. No timeout runs while the run is paused.
+Outside the run's hours, it keeps its replies and its timers, and sends clients no request.
 
 A client skips the samples that may have been trained on, and reports their count. If it skips all that are
 readable, it is missing at once, and the result is not partial: a repetition would skip them again.
@@ -43,10 +44,12 @@ from gpsl.replica.coordinator.validation_requests import ValidationRequests
 from gpsl.replica.messages import trainer_messages as trainer
 
 DISCONNECTED_TIMEOUT_S = 45.0
-"""Applies if no awaited client has a session, and all have departed or a run without a store has ended.
+"""Applies if no awaited client has a session, and none is expected back (`_may_reply`).
 
 A connected client may be decoding, and one that the run still needs may be restarting.
 """
+MAX_STOPPED_TIMEOUT_S = 300.0
+"""Limits `departure_timeout_s` after `gpsl run stop`, which must release the queue."""
 STORE_RETRY_INTERVAL_S = 1.0
 """A new leader may still be fetching an offline client's stored rows from another replica."""
 
@@ -61,6 +64,7 @@ class Evaluation:
         sessions: Sessions,
         reader: ValidationReader | None = None,
         allows_disk: Callable[[int], bool] = lambda client: True,
+        is_revoked: Callable[[int], bool] = lambda client: False,
     ) -> None:
         """`run` is the proposed state, which the caller keeps up to date."""
         assert run.initialization and run.epoch
@@ -98,6 +102,9 @@ class Evaluation:
         self._is_finishing = False
         self._requests = ValidationRequests(run, self._layout, len(members), sessions)
         self._reader, self._allows_disk = reader, allows_disk
+        self._is_revoked = is_revoked
+        self._suspended_at: float | None = None
+        self._suspended_s = 0.0
         self._weights_digest = b""
         self._stored_uploads: dict[int, ValidationUpload] = {}
         """By client, the upload from which its replies are read."""
@@ -115,7 +122,14 @@ class Evaluation:
 
     @property
     def _timeout_s(self) -> float:
-        return self._run.settings.cluster.departure_timeout_s
+        timeout_s = self._run.settings.cluster.departure_timeout_s
+        return min(timeout_s, MAX_STOPPED_TIMEOUT_S) if self._run.is_stopped else timeout_s
+
+    def set_suspended(self, is_suspended: bool) -> None:
+        now = self._environment.get_time()
+        if self._suspended_at is not None:
+            self._suspended_s += now - self._suspended_at
+        self._suspended_at = now if is_suspended else None
 
     def get_awaited_clients(self) -> set[int]:
         """Return the clients that owe a reply."""
@@ -152,7 +166,7 @@ class Evaluation:
 
     def record_transfer(self, client: int) -> None:
         if self._is_awaited(client):
-            self._last_progress_at = self._environment.get_time()
+            self._last_progress_at = self._get_time()
 
     def expects_reply(self, client: int, reply: ValidationReply) -> bool:
         return client not in self._stored_uploads and self._is_next_reply(client, reply)
@@ -175,10 +189,10 @@ class Evaluation:
         else:
             problem = self._check_burst(client, unreadable_count)
         if problem:
-            self._failure_times[client] = self._environment.get_time()
+            self._failure_times[client] = self._get_time()
             return problem
         self._failure_times.pop(client, None)
-        self._last_progress_at = self._environment.get_time()
+        self._last_progress_at = self._get_time()
         self._next_rows[client] += max_rows
         self._total_rows[client] = reply.total_rows
         self._unreadable_counts[client] += unreadable_count
@@ -213,7 +227,7 @@ class Evaluation:
         """Return the result once there is one."""
         if reply.evaluation_id != self.evaluation_id:
             return None
-        self._last_progress_at = self._environment.get_time()
+        self._last_progress_at = self._get_time()
         match reply:
             case trainer.EvaluationBegun():
                 self._weights = reply.weights
@@ -259,10 +273,10 @@ class Evaluation:
         if self._weights is None or self._is_finishing:
             return {}
         if self._run.is_paused and not self._run.is_finished:
-            self._last_progress_at = self._environment.get_time()
+            self._last_progress_at = self._get_time()
             self._burst_start_times.clear()
         if self._queued_clients and self._is_expired():  # Only the clients with a request have timed out.
-            self._last_progress_at = self._environment.get_time()
+            self._last_progress_at = self._get_time()
             self._failure_times |= dict.fromkeys(self.get_awaited_clients(), self._last_progress_at)
         while self._queued_clients and self._has_request_capacity():
             self.request_rows(min(self._queued_clients))
@@ -290,6 +304,11 @@ class Evaluation:
             )
         return problems
 
+    def _get_time(self) -> float:
+        """Return the time without the suspensions."""
+        now = self._environment.get_time() if self._suspended_at is None else self._suspended_at
+        return now - self._suspended_s
+
     def _is_complete(self) -> bool:
         return next(self._iterate_pending_clients(), None) is None or self._is_expired()
 
@@ -307,7 +326,7 @@ class Evaluation:
         }
         for client in problems:
             self._discard_rows(client)
-            self._failure_times[client] = self._environment.get_time()
+            self._failure_times[client] = self._get_time()
         return problems
 
     def _discard_rows(self, client: int) -> None:
@@ -324,6 +343,8 @@ class Evaluation:
 
     def _has_request_capacity(self) -> bool:
         assert self._weights is not None
+        if self._suspended_at is not None:
+            return False
         if not self._requests.has_capacity(len(self._requested_clients), self._weights):
             clients = self._requested_clients - self._failure_times.keys()
             self._requested_clients = {c for c in clients if c in self._sessions and self._is_awaited(c)}
@@ -346,10 +367,7 @@ class Evaluation:
         return upload is not None
 
     def _retry_stored_replies(self) -> None:
-        if (
-            self._run.validation_uploads
-            and (now := self._environment.get_time()) >= self._next_store_retry_at
-        ):
+        if self._run.validation_uploads and (now := self._get_time()) >= self._next_store_retry_at:
             self._next_store_retry_at = now + STORE_RETRY_INTERVAL_S
             for client in sorted(self.get_awaited_clients() - self._stored_uploads.keys()):
                 if client not in self._sessions:
@@ -378,17 +396,21 @@ class Evaluation:
     def _is_expired(self) -> bool:
         if self.is_required:
             return False
-        idle_s = self._environment.get_time() - self._last_progress_at
+        idle_s = self._get_time() - self._last_progress_at
         return idle_s > self._timeout_s or (
             idle_s > DISCONNECTED_TIMEOUT_S and not any(map(self._may_reply, self._iterate_pending_clients()))
         )
 
     def _may_reply(self, client: int) -> bool:
-        may_have_stopped = self._run.is_finished and not self._run.settings.training.max_prefetch_bytes
-        return client in self._sessions or not (may_have_stopped or client in self._run.departures)
+        """With a row store, a client is offline for hours by design, so only an operator ends that wait."""
+        run = self._run
+        has_ended = run.is_stopped or (run.is_finished and not run.settings.training.max_prefetch_bytes)
+        return client in self._sessions or not (
+            has_ended or client in run.departures or self._is_revoked(client)
+        )
 
     def _repeat_failed_requests(self) -> None:
-        now, interval_s = self._environment.get_time(), get_heartbeat_interval_s(self._timeout_s)
+        now, interval_s = self._get_time(), get_heartbeat_interval_s(self._timeout_s)
         for client in [c for c, failed_at in self._failure_times.items() if now >= failed_at + interval_s]:
             del self._failure_times[client]
             self.request_rows(client)
@@ -432,7 +454,7 @@ class Evaluation:
         return None
 
     def _has_outage_expired(self, client: int) -> bool:
-        now = self._environment.get_time()
+        now = self._get_time()
         return now >= self._burst_start_times.setdefault(client, now) + self._timeout_s
 
     def _describe_empty_result(self, result: RecordEvaluation) -> str:

@@ -24,7 +24,6 @@ from gpsl.replica.coordinator.membership.departures import Membership
 from gpsl.replica.coordinator.membership.sample_reports import SampleReports
 from gpsl.replica.coordinator.membership.session_arbiter import SessionArbiter
 from gpsl.replica.coordinator.membership.sessions import Sessions
-from gpsl.replica.coordinator.membership.timeouts import ClientTimers
 from gpsl.replica.coordinator.prefetch.copier import RowCopier
 from gpsl.replica.coordinator.prefetch.lead_meter import LeadMeter
 from gpsl.replica.coordinator.prefetch.lookahead import Lookahead
@@ -233,18 +232,20 @@ class RunLeader:
         evaluation_clients = evaluation.get_awaited_clients() if evaluation else set()
         self.changes.seals.update_guarded_loss(self.pipeline, self.membership.timers, evaluation_clients)
         if self.resumes_at:
-            self.membership.presence.expect_all_clients()
+            self.membership.suspend_timeouts(now)
         windows = self.pipeline.windows.values() if self.pipeline else ()
         is_trainer_busy = any(window.state in TRAINER_STATES for window in windows)
-        self.activity.handle_tick(() if is_trainer_busy else self.find_awaited_clients()[0])
+        self.activity.handle_tick(
+            () if is_trainer_busy or self.run.is_finished else self.find_awaited_clients()[0]
+        )
         self.admissions.handle_tick(now)
         self.rechecks.handle_tick(now)
         self.lead_meter.handle_tick(now)
         self.membership.timers.propose_record(self.proposer, self.membership.presence.offline_clients)
+        if self.run.is_finished or self.run.is_paused:
+            self.membership.reset_timeouts(now)
         if self.run.is_finished or self.run.is_paused or self.resumes_at:
             self.speed_meter.discard_round()
-            self.membership.timers = ClientTimers(now)
-            self.membership.guarded_loss, self.membership.guarded_clients = None, []
             return
         if self.pipeline:
             for client, needs_read in self.reports.handle_tick(self.pipeline, now).items():
@@ -335,8 +336,10 @@ class RunLeader:
     def _apply_training_hours(self) -> None:
         self.resumes_at = self._hours.find_next_start(self.environment.get_wall_time())
         if self.resumes_at:
+            self.reports.suspend_outages()
             self.discard_speculation()
-            self.evaluation = None
+        if self.evaluation:
+            self.evaluation.set_suspended(bool(self.resumes_at))
 
     def _get_last_deferred_clients(self) -> set[int]:
         return set(self.run.deferrals if self.phase is LeaderPhase.DEFERRAL else ())
@@ -357,8 +360,13 @@ class RunLeader:
             self.pipeline.publish_allocations()
 
     def _get_blocking_evaluation(self) -> Evaluation | None:
-        evaluation = self.evaluation
-        return evaluation if evaluation and evaluation.is_required and not self.run.is_paused else None
+        """The final evaluation holds the queue, and a required one the run."""
+        run, evaluation = self.run, None if self.resumes_at else self.evaluation
+        return (
+            evaluation
+            if evaluation and (run.is_finished or (evaluation.is_required and not run.is_paused))
+            else None
+        )
 
     def _advance_evaluation(self) -> None:
         run, now = self.run, self.environment.get_time()
@@ -383,4 +391,5 @@ class RunLeader:
                 self.sessions,
                 self._validation_reader,
                 self.proposer.proposed.allows_row_storage,
+                lambda client: not self.proposer.proposed.clients[client].serials,
             )

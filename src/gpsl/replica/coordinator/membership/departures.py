@@ -51,6 +51,8 @@ class Membership:
         self.blocked_clients: set[int] = set()
         """The clients whose own pass, and not an outage, has kept them silent before their last return."""
         self.presence = Presence(run, proposer, sessions)
+        self._was_guarded = False
+        """Whether the guard held the last check of the timeouts."""
         self._unrecorded_counts: dict[int, int] = {}
         self._run = run
         self._proposer = proposer
@@ -120,7 +122,7 @@ class Membership:
         self, clients: list[int], sample_counts: Mapping[int, int], operator: str, request_id: bytes
     ) -> None:
         """Depart `clients` on an operator's order."""
-        self.guarded_loss, self.guarded_clients = None, []
+        self.guarded_loss, self.guarded_clients, self._was_guarded = None, [], False
         self.timers.restart_timers()
         self.depart_clients(dict.fromkeys(clients, "accepted"), sample_counts, operator, request_id)
 
@@ -194,6 +196,17 @@ class Membership:
                 self._returning_clients.remove(client)
                 self._readmit_client(client, on_return, may_reselect=False)
 
+    def reset_timeouts(self, now: float) -> None:
+        self.timers = ClientTimers(now)
+        self.guarded_loss, self.guarded_clients, self._was_guarded = None, [], False
+
+    def suspend_timeouts(self, now: float) -> None:
+        """Call it on each tick outside the run's hours."""
+        timeout_s = self._run.settings.cluster.departure_timeout_s
+        self.timers.suspend_timers(now, self.presence.offline_clients, timeout_s)
+        self.presence.expect_all_clients()
+        self.guarded_loss, self.guarded_clients = None, []
+
     def check_timeouts(
         self, now: float, awaited_clients: set[int] | None, owes_rows: Callable[[int], bool] | None = None
     ) -> list[int]:
@@ -223,12 +236,12 @@ class Membership:
         loss = check_departures(run, suspects) if expired else None
         if loss and not self.guarded_loss:
             logger.error("%s", loss.reason)
-        if self.guarded_loss and not loss:
+        if self._was_guarded and not loss:
             # An outage is ending, or the operator has acted. The last clients get time to reconnect too.
             for client in suspects:
                 self.timers.record_progress(client)
             expired = set()
-        self.guarded_clients = sorted(expired) if loss else []
+        self._was_guarded, self.guarded_clients = loss is not None, sorted(expired) if loss else []
         self.guarded_loss = loss and loss._replace(
             absent_clients=set(loss.absent_clients) - suspects | expired
         )

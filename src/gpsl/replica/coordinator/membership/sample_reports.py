@@ -95,6 +95,8 @@ class SampleReports:
         self._membership = membership
         self._held: dict[tuple[int, int], _HeldReport] = {}
         """By client and window."""
+        self._suspended_outages_s: dict[tuple[int, int], float] = {}
+        """Their `outage_duration_s` when the run's hours last ended."""
         self._retry_times: dict[int, float] = {}
         self._mismatch_counts: Counter[tuple[int, int]] = Counter()
         """By client and the count of committed windows."""
@@ -114,6 +116,10 @@ class SampleReports:
 
     def discard_attempt(self) -> None:
         self.errors, self._head_error, self._held, self._retry_times = {}, None, {}, {}
+
+    def suspend_outages(self) -> None:
+        """Call it before the end of the run's hours discards the attempt. The next one continues them."""
+        self._suspended_outages_s |= {key: held.outage_duration_s for key, held in self._held.items()}
 
     def allow_new_attempt(self, client: int) -> bool:
         """Two of its passes differ. A replaced sample needs a new attempt, but a defect must time out."""
@@ -280,5 +286,7 @@ class SampleReports:
         if is_outage and earlier and earlier.is_outage:
             gap_s = min(now - earlier.reported_at, 2 * self._retry_interval_s)
             held.outage_duration_s = earlier.outage_duration_s + gap_s
+        elif is_outage:
+            held.outage_duration_s = self._suspended_outages_s.pop((client, window.spec.window), 0.0)
         self._held[client, window.spec.window] = held
         return held

@@ -5,13 +5,15 @@ Rules:
 - Completed loads do not count as waiting, up to `MAX_LOAD_TIMEOUTS`, except those between two problems.
   Only a reply renews that limit. A failover does not.
 - The timers of a client do not run outside its own hours.
+- No timer runs outside the run's hours, and each continues afterwards. Their end discards the open requests,
+  so a client that has replied during them keeps only the part of its wait in which it was silent.
 - A failover restarts a timer that the client has reset during the ending term.
 - The next leader inherits any other timer, so failovers cannot postpone a departure for ever. The client
   keeps half of the time that it had left when the ending term began, to reconnect and to start again.
 """
 
 import math
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from typing import Literal, NamedTuple
 
 from gpsl.ledger.commands import RecordTimers
@@ -31,6 +33,8 @@ MAX_LOAD_TIMEOUTS = 5
 """The load time that is excluded between two replies of a client, in multiples of `departure_timeout_s`."""
 MIN_LOAD_LIMIT_S = 150.0
 """The minimum of that time: a client may list each of its two datasets for 60 s, at any timeout."""
+MAX_RETURN_WAIT_S = 300.0
+"""How long each period of the run's hours awaits a departed client whose timeout has passed."""
 
 
 class Timeout(NamedTuple):
@@ -59,6 +63,9 @@ class _TimerSet:
     def has_timer(self, client: int) -> bool:
         return client in self.start_times or client in self._inherited_s
 
+    def was_reset(self, client: int) -> bool:
+        return client in self._reset_clients
+
     def exclude_time(self, clients: Iterable[int], duration_s: float) -> None:
         for client in self.start_times.keys() & clients:
             self.start_times[client] += duration_s
@@ -69,6 +76,9 @@ class _TimerSet:
 
     def get_elapsed_s(self, client: int, now: float) -> float:
         return now - self.start_times.get(client, now) + self._inherited_s.get(client, 0.0)
+
+    def get_all_elapsed_s(self, now: float) -> dict[int, float]:
+        return {c: self.get_elapsed_s(c, now) for c in sorted({*self.start_times, *self._inherited_s})}
 
     def find_expired_clients(self, now: float, timeout_s: float) -> set[int]:
         """Every tick calls this, so it avoids a function call for each client."""
@@ -135,6 +145,24 @@ class ClientTimers:
     def restart_progress_timers(self) -> None:
         self._waits = _TimerSet({})
         self._revocable_load_s.clear()
+
+    def suspend_timers(self, now: float, offline_clients: Collection[int], timeout_s: float) -> None:
+        """Call it instead of `advance_time` outside the run's hours.
+
+        The departed `offline_clients` get `MAX_RETURN_WAIT_S` more, as they may start with the next period.
+        """
+        self._last_tick = now
+        if not (self._elapsed_s or offline_clients):
+            return
+        silent_s, waiting_s = (t.get_all_elapsed_s(self._elapsed_s) for t in (self._silence, self._waits))
+        for client in filter(self._waits.was_reset, waiting_s):
+            waiting_s[client] = min(waiting_s[client], silent_s.get(client, 0.0))
+        max_elapsed_s = max(0.0, timeout_s - MAX_RETURN_WAIT_S)
+        for durations in (silent_s, waiting_s):
+            durations |= {c: min(durations[c], max_elapsed_s) for c in durations.keys() & offline_clients}
+        awaited_clients = list(self._waits.start_times)
+        self._begin_term(RecordTimers(silent_s, waiting_s))
+        self._waits.start_times = dict.fromkeys(awaited_clients, 0.0)
 
     def advance_time(self, now: float, awaited_clients: Iterable[int] | None, timeout_s: float) -> None:
         """Run the progress timers of `awaited_clients`. None, between two attempts, suspends them."""
