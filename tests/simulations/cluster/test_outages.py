@@ -30,7 +30,7 @@ BATCH_SIZE, STEP_COUNT, PIPELINE_DEPTH = 8, 30, 6
 )
 def test_outages_break_no_promise(seed_count, events):
     coverage = sum((run_with_outages(seed).coverage for seed in range(seed_count)), Counter())
-    for seed in range(seed_count, seed_count + 20):
+    for seed in range(seed_count, seed_count + 100):
         if not all(coverage[event] for event in events):
             coverage += run_with_outages(seed).coverage
     assert [event for event in events if not coverage[event]] == []

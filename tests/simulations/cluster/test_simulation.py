@@ -1,12 +1,17 @@
 import contextlib
 import logging
+import math
 from collections import Counter
 
 import pytest
 
+from gpsl.ledger import commands
+from gpsl.protocol import operator_messages as api
 from gpsl.storage.blobs import MissingBlobError
 from tests.simulations.cluster import planted_bugs
-from tests.simulations.cluster.simulation import run_seed
+from tests.simulations.cluster.faults import ClusterFaultInjector
+from tests.simulations.cluster.scenario import add_operations, draw_scenario
+from tests.simulations.cluster.simulation import run_scenario, run_seed
 from tests.simulations.cluster.unreadable_samples import (
     compare_with_undisturbed_run,
     run_with_changing_samples,
@@ -178,7 +183,23 @@ def test_rare_fault_sequences_break_no_promise(seed):
 
 
 def test_run_that_is_stopped_after_a_revocation_breaks_no_promise():
-    coverage = run_seed(111010396).coverage
+    class StoppingInjector(ClusterFaultInjector):
+        def __init__(self, simulation):
+            super().__init__(simulation)
+            self._requests = [api.RevokeClient("0"), api.StopRun()]
+
+        def handle_proposal(self, payload):
+            super().handle_proposal(payload)
+            if self._requests and isinstance(commands.decode_record(payload).command, commands.OpenEpoch):
+                self._simulation.clients[0].mark_disturbed(math.inf)
+                while self._requests:
+                    self._scheduler.schedule(
+                        0.0, self._simulation.operator.submit_request, self._requests.pop(0)
+                    )
+
+    seed = 111010396
+    run_seed(seed)
+    coverage = run_scenario(seed, add_operations(draw_scenario(seed), seed), StoppingInjector).coverage
     assert coverage["entries: RevokeClient"] and coverage["entries: StopRun"]
 
 
