@@ -29,7 +29,15 @@ def test_faults_of_the_store_break_no_promise():
 
 
 def test_rows_that_outlast_their_run_are_detected(monkeypatch):
-    monkeypatch.setattr(RowStore, "send_deletions", lambda store: store._deletions.clear())
+    send_deletions = RowStore.send_deletions
+
+    def send_empty_deletions(store):
+        """The gateways still confirm them. Otherwise the blocks stay reserved, and the run may never end."""
+        for deletion in store._deletions.values():
+            deletion.ranges, deletion.whole_files = [], []
+        send_deletions(store)
+
+    monkeypatch.setattr(RowStore, "send_deletions", send_empty_deletions)
     planted_bugs.assert_detection(run_with_store_faults, SEED_COUNT, SafetyViolation, "stores rows after")
 
 

@@ -23,16 +23,6 @@ class PublishWeights(BaseCommand, frozen=True, tag="PublishWeights"):
     client_count: int
     """The clients that are expected to report."""
 
-    def satisfies_limits(self, allocation: Allocation) -> bool:
-        """Return whether every row within this command's limits is within those of `allocation`."""
-        return all(
-            final_limit is None or (limit is not None and limit <= final_limit)
-            for limit, final_limit in (
-                (self.max_input_magnitude, allocation.max_input_magnitude),
-                (self.max_label_magnitude, allocation.max_label_magnitude),
-            )
-        )
-
 
 class ValidationUpload(msgspec.Struct, frozen=True, array_like=True):
     """Describes the stream that holds one client's validation replies, each padded to whole blocks."""

@@ -5,6 +5,7 @@ attempts were discarded.
 """
 
 from gpsl.ledger import commands
+from gpsl.ledger.row_identity import RowIdentity
 from gpsl.ledger.run_state import Effects, RunState
 from gpsl.ledger.transitions import (
     checkpoints,
@@ -20,6 +21,14 @@ from gpsl.ledger.transitions import (
 
 def apply_run_command(run: RunState, command: commands.Command, payload: bytes) -> Effects:
     """Change `run` by `command`, whose log entry is `payload`."""
+    identity = RowIdentity.from_run(run)
+    effects = _dispatch_command(run, command, payload)
+    if not RowIdentity.from_run(run).has_same_task(identity):
+        control.replace_task(run)
+    return effects
+
+
+def _dispatch_command(run: RunState, command: commands.Command, payload: bytes) -> Effects:
     match command:
         case commands.InitializeRun():
             return progress.initialize_run(run, command, payload)

@@ -26,9 +26,9 @@ def continue_run(run: RunState, command: commands.ContinueRun) -> None:
         run.checkpoints.append(run.latest_checkpoint)
     _begin_rate_change(run)
     settings = command.update_settings(run.settings)
-    if run.sealed_windows:  # A Task can derive its rates or its loss from any setting.
+    if run.sealed_windows:
         run.has_changed_rates |= command.learning_rate_factor != run.learning_rate_factor
-        run.has_changed_rates |= (settings, command.total_steps) != (run.settings, run.total_steps)
+        run.has_changed_rates |= command.total_steps != run.total_steps
     if run.pending_epoch and run.pending_epoch.extended_total_steps and settings != run.settings:
         run.pending_epoch = msgspec.structs.replace(
             run.pending_epoch, extended_total_steps=command.total_steps
@@ -43,6 +43,14 @@ def continue_run(run: RunState, command: commands.ContinueRun) -> None:
         run.early_stopping.restart_count(run.step_count)
         if run.evaluation and run.evaluation.is_partial:
             run.evaluation = None  # Training waits for a complete one.
+
+
+def replace_task(run: RunState) -> None:
+    """Discard what the clients have derived from the Task's former code or settings."""
+    discard_inventories(run, 0)
+    run.validation_uploads, run.validation_row_count = {}, 0
+    run.continued_window_limit = run.first_unsealed_window
+    run.has_changed_rates |= bool(run.sealed_windows)
 
 
 def extend_horizon(run: RunState, total_steps: int | None) -> None:

@@ -2,25 +2,37 @@
 
 A client's inventories cover consecutive epochs from `RunState.next_epoch_index` on. Each refers to the sample
 list before it, so a change of one list discards the later inventories.
+
+An epoch's input limits are known only when it opens, and rows that were checked against a higher limit are
+then uploaded again. So an inventory has the current limits divided by a margin, which a small decrease of the
+clients' median stays within.
 """
+
+import math
 
 from msgspec.structs import replace
 
 from gpsl.ledger import commands
 from gpsl.ledger.run_state import RunState
 
+MAX_LIMIT_MARGIN = 2.0
+
 
 def record_inventory(run: RunState, command: commands.RecordInventory) -> None:
-    inventories, inventory = run.inventories.setdefault(command.client, []), command.inventory
+    inventory = command.inventory
     index = inventory.allocation.epoch - run.next_epoch_index
-    assert 0 <= index <= len(inventories) and not (index == 0 and run.pending_epoch)
+    assert index >= 0 and not (index == 0 and run.pending_epoch)
+    if command.split_summary:
+        run.split_summaries[command.client] = command.split_summary
+    if index > len(run.inventories.get(command.client, ())):
+        return  # Release 0.5.0 kept the earlier inventories through a change of the Task.
+    inventories = run.inventories.setdefault(command.client, [])
+    inventory = _replace_limits(run, inventory, inventory.allocation)
     if index < len(inventories) and inventories[index].allocation.digest == inventory.allocation.digest:
         inventories[index] = inventory
     else:
         inventories[index:] = [inventory]
         _discard_validation_uploads(run, command.client, inventory.allocation.epoch)
-    if command.split_summary:
-        run.split_summaries[command.client] = command.split_summary
 
 
 def record_unreadable_head(run: RunState, command: commands.VoidOpening) -> None:
@@ -43,7 +55,7 @@ def consume_inventories(run: RunState) -> None:
     }
     for client, inventories in run.inventories.items():
         if allocation := run.epoch.get_allocation(client):
-            _replace_limits(inventories, allocation)
+            inventories[:] = [_replace_limits(run, inventory, allocation) for inventory in inventories]
 
 
 def discard_inventories(run: RunState, first_epoch: int) -> None:
@@ -55,7 +67,7 @@ def publish_weights(run: RunState, command: commands.PublishWeights) -> None:
     assert not (run.publication or run.initialization)
     run.publication = command
     for inventories in run.inventories.values():
-        _replace_limits(inventories, command)
+        inventories[:] = [_replace_limits(run, inventory, command) for inventory in inventories]
 
 
 def set_validation_uploads(run: RunState, client: int, uploads: list[commands.ValidationUpload]) -> None:
@@ -75,12 +87,15 @@ def _discard_validation_uploads(run: RunState, client: int, epoch: int) -> None:
 
 
 def _replace_limits(
-    inventories: list[commands.RecordedInventory], source: commands.Allocation | commands.PublishWeights
-) -> None:
-    for index, inventory in enumerate(inventories):
-        allocation = replace(
-            inventory.allocation,
-            max_input_magnitude=source.max_input_magnitude,
-            max_label_magnitude=source.max_label_magnitude,
-        )
-        inventories[index] = replace(inventory, allocation=allocation)
+    run: RunState,
+    inventory: commands.RecordedInventory,
+    source: commands.Allocation | commands.PublishWeights,
+) -> commands.RecordedInventory:
+    """Before the first epoch, the limits of `source` have a margin already."""
+    margin = min(MAX_LIMIT_MARGIN, math.sqrt(run.settings.cluster.max_input_ratio)) if run.epoch else 1.0
+    allocation = replace(
+        inventory.allocation,
+        max_input_magnitude=source.max_input_magnitude and source.max_input_magnitude / margin,
+        max_label_magnitude=source.max_label_magnitude and source.max_label_magnitude / margin,
+    )
+    return replace(inventory, allocation=allocation)

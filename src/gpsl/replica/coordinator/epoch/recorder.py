@@ -25,6 +25,7 @@ class InventoryRecorder:
     def __init__(self, proposer: Proposer, sessions: Sessions) -> None:
         assert proposer.proposed.run
         self.run = proposer.proposed.run
+        self._training = self.run.settings.training
         self._proposer = proposer
         self._sessions = sessions
         self._requests: dict[int, InventoryRequest] = {}
@@ -105,6 +106,8 @@ class InventoryRecorder:
         request = self._get_pending_request(client)
         if request is None or request.request_id != reply.request_id or not _is_valid(request, reply):
             return False
+        if self.run.settings.training != self._training:
+            return False  # The client has listed its samples with the Task that a continuation replaces.
         del self._requests[client]
         inventory = RecordedInventory(
             build_allocation(self.run, client, request.epoch, reply, 0, *get_current_limits(self.run)),

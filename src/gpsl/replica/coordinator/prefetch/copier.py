@@ -20,7 +20,13 @@ from gpsl.ledger.state import ClusterState
 from gpsl.replica.coordinator.environment import Environment, broadcast_command
 from gpsl.replica.coordinator.prefetch.intervals import IntervalSet
 from gpsl.replica.coordinator.prefetch.store import RowStore, Transfer, TransferEvent
-from gpsl.replica.coordinator.prefetch.streams import Stream, StreamKey, find_allocation
+from gpsl.replica.coordinator.prefetch.streams import (
+    InputLimits,
+    Stream,
+    StreamKey,
+    find_allocation,
+    satisfies_limits,
+)
 from gpsl.replica.coordinator.prefetch.transit_limit import BYTES_PER_CONNECTION, TransitLimit
 from gpsl.replica.coordinator.prefetch.weights import has_final_weights
 from gpsl.replica.messages import store_messages as local
@@ -41,6 +47,7 @@ class StreamCopy(msgspec.Struct, array_like=True, gc=False):
     """Of the `IntervalSet` of its stored blocks."""
     uses_disk: bool
     uses_memory: bool
+    limits: InputLimits
 
 
 class StoreInventory(msgspec.Struct, array_like=True):
@@ -212,7 +219,14 @@ class RowCopier:
         store = self._store
         streams = store.streams.values() if replica_id in (self._leader_id, self.backup_id) else ()
         copies = [
-            StreamCopy(s.key, s.file, s.stored.bounds, bool(s.on_disk), s.on_disk.bounds != s.reserved.bounds)
+            StreamCopy(
+                s.key,
+                s.file,
+                s.stored.bounds,
+                bool(s.on_disk),
+                s.on_disk.bounds != s.reserved.bounds,
+                s.limits,
+            )
             for s in streams
             if s.stored and store.allows_disk(s.key.client)
         ]
@@ -235,6 +249,7 @@ class RowCopier:
 
     def _iterate_sources(self, stream: Stream, start: int, stop: int) -> Iterator[tuple[int, BlockRange]]:
         """Yield each peer's id with each range of the unreserved blocks that it may supply."""
+        assert self._state.run
         for replica_id, peer in self._peers.items():
             copy = peer.streams.get(stream.key)
             if (
@@ -242,6 +257,7 @@ class RowCopier:
                 and (gaps := stream.reserved.list_gaps(start, min(stop, copy.bounds[-1])))
                 and peer.inventory.applied_index >= self._store.get_invalidation_index(stream.key.client)
                 and self._environment.get_time() >= peer.retry_time
+                and satisfies_limits(self._state.run, stream.key, copy.limits)
             ):
                 blocks, excluded = IntervalSet(copy.bounds), stream.excluded_copies.get(copy.file.key)
                 for interval in excluded.list_intervals(start, stop) if excluded else ():
@@ -256,10 +272,8 @@ class RowCopier:
         (replica_id, source), block_bytes = found, stream.file.block_bytes
         block_count = min(source.stop - source.start, max(1, max_bytes // block_bytes))
         source = msgspec.structs.replace(source, stop=source.start + block_count)
-        transfer, now = (
-            self._store.begin_transfer(stream, source.start, source.stop),
-            self._environment.get_time(),
-        )
+        limits, now = self._peers[replica_id].streams[stream.key].limits, self._environment.get_time()
+        transfer = self._store.begin_transfer(stream, source.start, source.stop, limits)
         self._fetches[transfer.transfer_id] = _Fetch(
             replica_id, transfer, source.file.key, block_count * block_bytes, now
         )

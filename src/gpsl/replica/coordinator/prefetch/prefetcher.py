@@ -4,6 +4,7 @@ Clients upload into the row store, as far ahead as it has room, and windows are 
 to no attempt, so a new attempt finds the rows of the discarded one.
 """
 
+from collections.abc import Iterator
 from typing import Protocol
 
 import numpy as np
@@ -18,8 +19,9 @@ from gpsl.replica.coordinator.membership.sessions import Sessions
 from gpsl.replica.coordinator.prefetch.copier import RowCopier
 from gpsl.replica.coordinator.prefetch.horizons import ClientPlans
 from gpsl.replica.coordinator.prefetch.intervals import Interval
+from gpsl.replica.coordinator.prefetch.lead import Target
 from gpsl.replica.coordinator.prefetch.store import RowStore, TransferEvent
-from gpsl.replica.coordinator.prefetch.streams import build_stream_key, get_first_rank
+from gpsl.replica.coordinator.prefetch.streams import build_stream_key, find_allocation, get_first_rank
 from gpsl.replica.coordinator.prefetch.uploads import OpenUpload, UploadScheduler
 from gpsl.replica.coordinator.prefetch.weights import RowWeights, WeightsCache, has_final_weights
 from gpsl.replica.coordinator.prefetch.window_feeder import WindowFeeder
@@ -277,9 +279,15 @@ class Prefetcher:
                         runs = rows.list_runs(client)
                         self._uploads.request_required_rows(client, runs, rows.weights, window.spec.window)
                 if self.final_weights and self._plan:
-                    targets = self._plan.iterate_targets(client)
+                    targets = self._iterate_current_targets(self._plan, client)
                     self._uploads.request_target_rows(client, targets, self.final_weights)
         self._uploads.send_requests()
+
+    def _iterate_current_targets(self, plan: ClientPlans, client: int) -> Iterator[Target]:
+        """A pending epoch has other limits than its recorded inventories."""
+        for target in plan.iterate_targets(client):
+            if allocation := find_allocation(self._run, build_stream_key(client, target.allocation, b"")):
+                yield target._replace(allocation=allocation)
 
     def _handle_failure(self, client: int, upload: OpenUpload, failure: wire.RowFailure) -> None:
         """The failure of rows that no window needs yet has no effect but a later retry."""

@@ -4,6 +4,8 @@ Rules:
 - A block is reserved from its request until its deletion, and is not requested again before its transfer has
   ended. So a late write never replaces a newer one.
 - The committed state alone decides what is deleted, so every replica deletes without a command.
+- A change of the `RowIdentity` deletes all rows. A stream is also deleted if its rows were checked against
+  higher limits than their epoch has.
 - Blocks go to the disk while `max_prefetch_bytes` and the `DiskMonitor` allow, and otherwise to memory.
 - The rows of a client whose policy forbids storage go to the leader's memory, and are not copied.
 """
@@ -20,16 +22,18 @@ from collections.abc import Collection, Iterable
 from gpsl.ledger import commands
 from gpsl.ledger.commands import Allocation
 from gpsl.ledger.layout import Layout
+from gpsl.ledger.row_identity import RowIdentity
 from gpsl.ledger.state import ClusterState
 from gpsl.replica.coordinator.environment import Environment
 from gpsl.replica.coordinator.prefetch.disk_monitor import DiskMonitor
 from gpsl.replica.coordinator.prefetch.intervals import Interval
 from gpsl.replica.coordinator.prefetch.streams import (
+    InputLimits,
     Stream,
     StreamKey,
     find_allocation,
     get_first_rank,
-    invalidates_early_rows,
+    satisfies_limits,
 )
 from gpsl.replica.messages import store_messages as local
 from gpsl.replica.messages.row_blocks import BlockFormat, BlockRange, StreamFile, get_block_format
@@ -89,6 +93,7 @@ class RowStore:
         self._serials = [set(client.serials) for client in state.clients]
         self._pruned_index = self._pruned_step = self._unpruned_tick_count = 0
         self._memory_only_clients = {c for c in range(len(state.clients)) if not state.allows_row_storage(c)}
+        self._identity = RowIdentity.from_run(state.run) if state.run else None
         self._cleared_index = state.applied_index
         self._invalidation_indices: dict[int, int] = {}
 
@@ -148,8 +153,11 @@ class RowStore:
         return max(0, block_count - len(self._memory_only_clients)) * self.block_format.row_count
 
     def open_stream(self, key: StreamKey, allocation: Allocation) -> Stream:
+        assert self._state.run
+        if (stream := self.streams.get(key)) and not satisfies_limits(self._state.run, key, stream.limits):
+            self.loss_count += 1
+            self._delete_streams([stream])
         if (stream := self.streams.get(key)) is None:
-            assert self._state.run
             block_format = self.block_format
             stream = self.streams[key] = Stream(
                 key,
@@ -161,8 +169,17 @@ class RowStore:
             self._next_address += page_count * mmap.PAGESIZE
         return stream
 
-    def begin_transfer(self, stream: Stream, start: int, stop: int) -> Transfer:
-        """Reserve blocks of which none is reserved. The caller passes the transfer to a gateway."""
+    def begin_transfer(
+        self, stream: Stream, start: int, stop: int, limits: InputLimits | None = None
+    ) -> Transfer:
+        """Reserve blocks of which none is reserved. The caller passes the transfer to a gateway.
+
+        `limits` are those of a peer's copy. A client must be sent those of `find_allocation`.
+        """
+        assert self._state.run
+        if limits is None and (allocation := find_allocation(self._state.run, stream.key)):
+            limits = InputLimits.from_allocation(allocation)
+        stream.limits = InputLimits(*map(max, stream.limits, limits or stream.limits))
         byte_count = (stop - start) * stream.file.block_bytes
         stream.reserved.add_interval(start, stop)
         has_room = self.disk_bytes + byte_count <= self.max_disk_bytes
@@ -244,7 +261,13 @@ class RowStore:
 
     def handle_command(self, command: commands.Command) -> None:
         """Call this after `command` has been applied to the committed state."""
-        run = self._state.run
+        run, previous_identity = self._state.run, self._identity
+        self._identity = RowIdentity.from_run(run) if run else None
+        if self._identity and not (previous_identity and self._identity.has_same_rows(previous_identity)):
+            self.loss_count += 1
+            self.weights_id, self._cleared_index = b"", self._state.applied_index
+            self._delete_streams(list(self.streams.values()))
+            self.disk.error = ""
         if isinstance(command, _CERTIFICATE_COMMANDS):
             previous, self._serials = self._serials, [set(client.serials) for client in self._state.clients]
             if isinstance(command, commands.RevokeCertificates):
@@ -258,11 +281,6 @@ class RowStore:
                 self._delete_client_rows({command.client})
         elif isinstance(command, commands.ContinueRun):
             self._cleared_index = self._state.applied_index  # A peer may not know of the run's end yet.
-        elif isinstance(command, commands.StartRun) or (run and invalidates_early_rows(run, command)):
-            self.loss_count += 1
-            self.weights_id, self._cleared_index = b"", self._state.applied_index
-            self._delete_streams(list(self.streams.values()))
-            self.disk.error = ""
         elif self.streams and run and run.is_finished:  # Only the final evaluation may still need rows.
             self.disk.error = ""
             self._delete_streams(
@@ -359,7 +377,8 @@ class RowStore:
         self.prune_count, self._unpruned_tick_count = self.prune_count + 1, 0
         obsolete_streams, block_rows = [], self.block_format.row_count if self.streams else 1
         for key, stream in self.streams.items():
-            if (allocation := find_allocation(run, key)) is None:
+            allocation = find_allocation(run, key)
+            if allocation is None or not satisfies_limits(run, key, stream.limits):
                 obsolete_streams.append(stream)
                 self.loss_count += run.epoch is None or key.epoch >= run.epoch.index
             elif (first_rank := get_first_rank(run, key.client, allocation)) == allocation.sample_count:

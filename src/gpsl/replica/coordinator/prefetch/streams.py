@@ -1,22 +1,34 @@
 """The row store's index entry for one stream, and which streams the committed state still needs."""
 
 import dataclasses
-from typing import NamedTuple
+import math
+from typing import NamedTuple, Self
 
-from gpsl.ledger.commands import VALIDATION_EPOCH, Allocation, Command, InitializeRun, OpenEpoch
+from gpsl.ledger.commands import VALIDATION_EPOCH, Allocation
 from gpsl.ledger.run_state import RunState
 from gpsl.replica.coordinator.prefetch.intervals import IntervalSet
 from gpsl.replica.messages.row_blocks import BlockRange, StreamFile
 
 
 class StreamKey(NamedTuple):
-    """Within a run, this and a rank determine a row."""
+    """Within one `RowIdentity`, this and a rank determine a row."""
 
     client: int
     epoch: int
     list_id: bytes
     weights_id: bytes
     """See `RowWeights`."""
+
+
+class InputLimits(NamedTuple):
+    """The magnitudes above which a client sends no row."""
+
+    inputs: float = 0.0
+    labels: float = 0.0
+
+    @classmethod
+    def from_allocation(cls, allocation: Allocation) -> Self:
+        return cls(allocation.max_input_magnitude or math.inf, allocation.max_label_magnitude or math.inf)
 
 
 @dataclasses.dataclass(eq=False, slots=True)
@@ -34,6 +46,8 @@ class Stream:
     has_disk_file: bool = False
     excluded_copies: dict[bytes, IntervalSet] = dataclasses.field(default_factory=dict)
     """The blocks that are not fetched from a peer's file, by that file's key."""
+    limits: InputLimits = dataclasses.field(default_factory=InputLimits)
+    """The highest ones against which a client may have checked any of its rows."""
 
     def get_range(self, start: int, stop: int) -> BlockRange:
         if self.has_disk_file and start < stop and self.on_disk.contains_interval(start, stop):
@@ -81,10 +95,13 @@ def get_first_rank(run: RunState, client: int, allocation: Allocation) -> int:
     return position if position == allocation.sample_count else position - allocation.head_count
 
 
-def invalidates_early_rows(run: RunState, command: Command) -> bool:
-    """Return whether `command` refutes the layout or the limits of the run's `PublishWeights`."""
-    if run.publication is None:
-        return False
-    if isinstance(command, OpenEpoch) and command.epoch == 0:
-        return not all(map(run.publication.satisfies_limits, filter(None, command.allocations)))
-    return isinstance(command, InitializeRun) and command.layout != run.publication.layout
+def satisfies_limits(run: RunState, key: StreamKey, limits: InputLimits) -> bool:
+    """Return whether rows within `limits` are within those of their epoch, or else of the current one."""
+    if key.epoch == VALIDATION_EPOCH or run.epoch is None:
+        return True
+    pending = run.pending_epoch
+    allocations = pending.allocations if pending and pending.epoch == key.epoch else run.epoch.allocations
+    if key.client >= len(allocations) or (allocation := allocations[key.client]) is None:
+        return True
+    required = InputLimits.from_allocation(allocation)
+    return limits.inputs <= required.inputs and limits.labels <= required.labels

@@ -2,7 +2,7 @@
 
 import msgspec
 
-from gpsl.ledger.commands import ValidationUpload
+from gpsl.ledger.commands import Allocation, ValidationUpload
 from gpsl.ledger.layout import Layout
 from gpsl.ledger.run_state import RunState
 from gpsl.ledger.sample_results import KEY_BYTES
@@ -46,6 +46,17 @@ def find_complete_stream(store: RowStore, client: int, upload: ValidationUpload)
     return stream if stream and stream.stored.contains_interval(0, stream.block_count) else None
 
 
+def covers_allocation(upload: ValidationUpload, allocation: Allocation, later_epoch_count: int = 0) -> bool:
+    """Return whether `upload` omits the samples that may be trained on under `allocation`.
+
+    An unchanged sample list is also covered for `later_epoch_count` epochs after `upload.last_allocation`.
+    """
+    last = upload.last_allocation
+    return allocation.epoch < last.epoch or (
+        allocation.epoch <= last.epoch + later_epoch_count and get_list_id(allocation) == get_list_id(last)
+    )
+
+
 class ValidationReader:
     """Answers validation requests from the row store, in place of their clients."""
 
@@ -61,12 +72,9 @@ class ValidationReader:
         epoch = self._run.epoch
         allocation = epoch.get_allocation(client) if epoch else None
         for upload in reversed(self._run.validation_uploads.get(client, ())):
-            last = upload.last_allocation
-            covers_training = allocation and (
-                allocation.epoch <= last.epoch + (get_list_id(allocation) == get_list_id(last))
-            )
             if (
-                covers_training
+                allocation
+                and covers_allocation(upload, allocation, later_epoch_count=1)
                 and upload.weights_digest == weights_digest
                 and find_complete_stream(self._store, client, upload)
             ):

@@ -17,8 +17,9 @@ from gpsl.replica.coordinator.environment import Environment
 from gpsl.replica.coordinator.epoch.inventory import build_split_context
 from gpsl.replica.coordinator.membership.sessions import Sessions
 from gpsl.replica.coordinator.prefetch.store import RowStore, Transfer
-from gpsl.replica.coordinator.prefetch.streams import build_stream_key
+from gpsl.replica.coordinator.prefetch.streams import StreamKey, build_stream_key
 from gpsl.replica.coordinator.prefetch.validation_streams import (
+    covers_allocation,
     encode_reply,
     find_complete_stream,
     find_reply_blocks,
@@ -50,19 +51,21 @@ class ValidationUploader:
     ) -> None:
         assert proposer.proposed.run and proposer.committed.run
         self._run, self._committed = proposer.proposed.run, proposer.committed.run
+        self._training = self._run.settings.training
+        """Those of the clients' Task. A continuation proposes others before it ends their sessions."""
         self._proposer = proposer
         self._store = store
         self._sessions = sessions
         self._environment = environment
         self._uploads: dict[int, _OpenUpload] = {}
-        self._attempted_epochs: dict[int, int] = {}
-        """The epoch of `last_allocation` in the latest upload of each client's session."""
+        self._attempted_keys: dict[int, StreamKey] = {}
+        """That of `last_allocation` in the latest upload of each client's session."""
 
     def begin_upload(self, client: int, last_allocation: Allocation, weights: RowWeights) -> bool:
         """Request the rows unless they are stored. Return False if the caller must try again later."""
-        run, epoch = self._run, last_allocation.epoch
-        if self._attempted_epochs.get(client) == epoch or any(
-            entry.last_allocation.epoch >= epoch and entry.weights_id == weights.weights_id
+        run, key = self._run, build_stream_key(client, last_allocation, weights.weights_id)
+        if self._attempted_keys.get(client) == key or any(
+            covers_allocation(entry, last_allocation) and entry.weights_id == weights.weights_id
             for entry in self._list_complete_entries(client)
         ):
             return True
@@ -71,14 +74,14 @@ class ValidationUploader:
         )
         if client in self._uploads or not requests.has_capacity(len(self._uploads), weights.content):
             return False
-        self._attempted_epochs[client] = epoch
+        self._attempted_keys[client] = key
         self._uploads[client] = _OpenUpload(next(self._proposer.ids), weights, last_allocation, requests)
         self._request_rows(client)
         return True
 
     def cancel_upload(self, client: int) -> None:
         self._uploads.pop(client, None)
-        self._attempted_epochs.pop(client, None)
+        self._attempted_keys.pop(client, None)
 
     def is_uploading(self, client: int, upload_id: int) -> bool:
         return client in self._uploads and self._uploads[client].upload_id == upload_id
@@ -128,6 +131,7 @@ class ValidationUploader:
             client not in run.departures
             and not run.is_finished
             and run.row_layout == upload.requests.layout
+            and run.settings.training == self._training
             and upload.entry in (None, *run.validation_uploads.get(client, ()))
         )
 

@@ -54,6 +54,6 @@ class WeightsCache:
         """Return the weights of all later windows of the committed `run`, if they are known."""
         if run.publication and not run.initialization:
             return self.load_weights(0, run.publication.weights_digest)
-        if not has_final_weights(run):
+        if not (has_final_weights(run) and (run.epoch or run.publication)):  # Either has the input limits.
             return None
         return self.load_weights(run.window_count, run.weights_digests[-1])
