@@ -85,9 +85,11 @@ def test_leader_with_a_problem_waits_for_a_ready_follower():
     assert len(cluster.checker.leader_names) == 2
 
 
+@pytest.mark.parametrize("delay", [0, 0.02, 0.04, 0.06, 0.08, 0.1, 0.2, 0.3])
 @pytest.mark.parametrize("slow_id", [0, 1], ids=["leader", "successor"])
-def test_only_ready_replica_leads_although_its_disk_is_slow(slow_id):
+def test_only_ready_replica_leads_although_its_disk_is_slow(slow_id, delay):
     cluster = Scenario(3)
+    cluster.run_for(delay)
     for replica_id in {0, 1, 2} - {slow_id}:
         raft = cluster.get_replica(replica_id).raft
         raft.is_application_ready, raft.application_problem = False, "it has another build"

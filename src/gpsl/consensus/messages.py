@@ -17,8 +17,22 @@ Tuple order is Raft's "more up-to-date" relation.
 """
 INITIAL_POSITION = 0, 0, 0
 
+Incarnation = tuple[int, int]
+"""A number that increases with each recovery of a replica, and that recovery's nonce."""
 
-class TermMessage(Message):
+
+class FencedMessage(Message, kw_only=True):
+    """A message that counts only from the latest incarnation of its sender. See `recovery.fence`."""
+
+    incarnations: dict[int, Incarnation] = {}
+    """By replica id, the latest that the sender knows."""
+
+
+class IncarnationNotice(FencedMessage):
+    """The answer to a message of an earlier incarnation."""
+
+
+class TermMessage(FencedMessage):
     """A message with the sender's current term, which the receiver adopts if it is higher."""
 
     term: int
@@ -108,6 +122,8 @@ class RecoveryReply(TermMessage):
     payload_checksum: PayloadChecksums | None
     has_other_content: bool
     """See `content_check`."""
+    is_incarnation_durable: bool
+    """The sender has stored the incarnation of the request."""
 
 
 class LogRequest(TermMessage):
@@ -185,6 +201,7 @@ PeerMessage = (
     | Append
     | AppendReply
     | AppendRejection
+    | IncarnationNotice
     | RecoveryRequest
     | RecoveryReply
     | LogRequest

@@ -1,10 +1,11 @@
-"""The vote and the checkpoint. Each file is one record: a uint8 format version, then MessagePack."""
+"""A replica's metadata files. Each is one record: a uint8 format version, then MessagePack."""
 
 import logging
 from typing import ClassVar, TypeVar
 
 import msgspec
 
+from gpsl.consensus.messages import Incarnation
 from gpsl.consensus.replica_set import ReplicaSet
 from gpsl.storage.files import FileSystem, StorageError, read_if_present, replace_file
 from gpsl.storage.records import encode_record, iterate_records
@@ -46,10 +47,17 @@ class LogSummary(msgspec.Struct):
     """By term. An absent one is 0."""
 
 
-Metadata = TypeVar("Metadata", Vote, LogSummary)
+class IncarnationVector(msgspec.Struct, frozen=True):
+    """The latest known incarnation of each replica, by id. See `recovery.fence`."""
+
+    file_name: ClassVar[str] = "incarnations"
+    incarnations: dict[int, Incarnation] = {}
 
 
-def store_metadata(file_system: FileSystem, value: Vote | LogSummary) -> None:
+Metadata = TypeVar("Metadata", Vote, LogSummary, IncarnationVector)
+
+
+def store_metadata(file_system: FileSystem, value: Metadata) -> None:
     payload = bytes([METADATA_VERSION]) + msgspec.msgpack.encode(value)
     replace_file(file_system, value.file_name, encode_record(payload))
 

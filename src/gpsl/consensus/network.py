@@ -31,7 +31,7 @@ from gpsl.transport.tls import Credentials, build_client_context, build_server_c
 
 logger = logging.getLogger(__name__)
 
-PROTOCOL_VERSION = 5
+PROTOCOL_VERSION = 6
 MAX_PEER_FRAME_BYTES = 2 * MAX_PAYLOAD_BYTES
 MAX_CONTROL_BACKLOG_BYTES = 2**20
 DATA_BYTES_PER_ITERATION = 2**20

@@ -38,17 +38,20 @@ from gpsl.consensus.messages import (
     BlobChunk,
     BlobRequest,
     BlobUnavailable,
+    FencedMessage,
     LogPosition,
     LogReply,
     LogRequest,
     PeerMessage,
     RepairReply,
     RepairRequest,
+    TermMessage,
 )
 from gpsl.consensus.metadata import store_metadata
 from gpsl.consensus.raft.leader import Leader
 from gpsl.consensus.raft.node import Raft
 from gpsl.consensus.recovery.content_check import ContentCheck
+from gpsl.consensus.recovery.fence import Fence
 from gpsl.consensus.recovery.poll import DIVERGENCE_PROBLEM
 from gpsl.consensus.recovery.repair import RepairServer
 from gpsl.consensus.recovery.stored_state import BACKUP_ADVICE, StoredState
@@ -77,7 +80,7 @@ class Replica:
         random: Random,
         limits: Limits,
     ) -> None:
-        self._network = network
+        self._network = network = Fence(replica_id, state.incarnations, file_system, disk, network)
         self._application = application
         self.clock = Clock()
         self._disk = disk
@@ -97,7 +100,7 @@ class Replica:
             self.log,
             self._content_check,
             self._disk,
-            network,
+            self._network,
             self._outboxes,
             self.clock,
             random,
@@ -151,6 +154,8 @@ class Replica:
             if self.committed_replicas.is_removed(peer_id):
                 return
             self._add_peer(peer_id)
+        if isinstance(message, FencedMessage) and not self.raft.admit_message(peer_id, message):
+            return
         recovery_nonce = self.raft.recovery.nonce if self.raft.recovery else None
         if not self._content_check.admit_message(peer_id, message, recovery_nonce):
             return
@@ -170,7 +175,7 @@ class Replica:
         elif isinstance(message, ApplicationPayload):
             if self._delivered_index is not None and self._application.can_send_output():
                 self._application.send_output(FromPeer(peer_id, message.payload))
-        else:
+        elif isinstance(message, TermMessage):
             self.raft.handle_message(peer_id, message)
             if isinstance(message, LogRequest) and not self._outboxes[peer_id].items:
                 self._log_requests[peer_id] = message.previous_index

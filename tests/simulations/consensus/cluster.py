@@ -71,6 +71,8 @@ class Process:
         self.random = cluster.random
         self.delivered_index = 0
         self.status = None
+        self.stale_nonce = None
+        """The recovery nonce with which this process was resumed after another host had replaced it."""
         self._pending_outputs = 0
         self._output_time = self._input_time = 0.0
         self._paused_events = None
@@ -121,6 +123,8 @@ class Process:
             self._paused_events = []
 
     def resume(self):
+        if self.node.process is not self:
+            return
         events, self._paused_events = self._paused_events or [], None
         for event in events:
             self.run_event(*event)
@@ -130,7 +134,7 @@ class Process:
 
     def run_event(self, callback, arguments):
         node = self.node
-        if node.process is not self:
+        if node.process is not self and not (node.suspended_host and node.suspended_host[0] is self):
             return
         if self._paused_events is not None:
             self._paused_events.append((callback, arguments))
@@ -234,6 +238,8 @@ class Node:
         self.start_count = 0
         self.max_disk_delay = 0.01
         self._has_lost_data = self._has_lost_blob = False
+        self.suspended_host = None
+        """The process and the file system of another host with this replica's bundle."""
 
     def start(self):
         if self.process is not None or self.is_retired:
@@ -283,6 +289,21 @@ class Node:
         else:
             self.file_system.restore_snapshot(snapshot)
 
+    def switch_host(self):
+        """Suspend the process, and resume the suspended host, or else start a new one with an empty disk."""
+        if self.process is not None:
+            self.process.pause()
+        other_host = self.suspended_host or (None, SimulatedFileSystem(self.cluster.random))
+        self.suspended_host = self.process, self.file_system
+        self.process, self.file_system = other_host
+        self._has_lost_data = self._has_lost_blob = True
+        if self.process is None:
+            self.start()
+            return
+        if self.process.replica is not None:
+            self.process.stale_nonce = self.process.replica.raft._nonce
+        self.process.resume()
+
     def receive_message(self, sender_id, message):
         if (process := self.process) is not None:
             process.run_event(process.call_replica, ("handle_peer_message", sender_id, message))
@@ -299,7 +320,8 @@ class Node:
 
     def is_damaged(self):
         """Return whether this replica counts toward the minority that may have lost data."""
-        if self.process is not None and self.process.replica and self.process.replica.raft.recovery is None:
+        raft = self.process and self.process.replica and self.process.replica.raft
+        if raft and raft.recovery is None and raft._nonce != self.process.stale_nonce:
             # A corrupt pack may be reused or deleted before its blobs are fetched again.
             is_repairing = self._has_lost_blob and bool(self.process.replica.log.blobs.missing)
             self._has_lost_data = is_repairing or self.has_corruption()

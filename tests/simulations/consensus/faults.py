@@ -163,6 +163,38 @@ class FaultInjector:
         self._schedule_undo(setattr, node, "max_disk_delay", 0.03)
 
 
+class HostFaultInjector(FaultInjector):
+    """Adds hosts that are suspended, replaced by a host with the same bundle, and later resumed."""
+
+    def __init__(self, cluster):
+        super().__init__(cluster)
+        self._faults += [self._replace_host] * len(self._faults)
+
+    def _replace_host(self, node):
+        """Some replicas miss the new host's recovery or its commits, and then reach only the old host."""
+        cluster, random = self._cluster, self._random
+        if not self._can_damage(node):
+            return
+        peer_ids = [other.replica_id for other in cluster.nodes if other is not node]
+        lagging_ids = set(random.sample(peer_ids, len(peer_ids) // 2))
+
+        def isolate_replicas(replica_ids):
+            if self._is_active:
+                cluster.network.partition(replica_ids, set(range(len(cluster.nodes))) - replica_ids)
+                self._schedule_undo(cluster.network.blocked_links.clear)
+
+        def resume_old_host():
+            if self._is_active and self._can_damage(node):
+                cluster.write_trace(f"replica {node.replica_id}", "resumes on its other host")
+                node.switch_host()
+                isolate_replicas({node.replica_id, *lagging_ids})
+
+        node.switch_host()
+        delay = random.uniform(0, 3)
+        cluster.scheduler.schedule(delay, isolate_replicas, set(random.choices(sorted(lagging_ids), k=3)))
+        cluster.scheduler.schedule(delay + random.uniform(0, 3), resume_old_host)
+
+
 class ReadFaultInjector(FaultInjector):
     """Adds bad sectors, and transient read errors. Those lose no data, so they may strike every replica."""
 

@@ -9,6 +9,7 @@ from gpsl.consensus.log_segments import LogWriter, get_segment_path
 from gpsl.consensus.raft.leader import Leader
 from gpsl.consensus.raft.node import Raft
 from gpsl.consensus.recovery import stored_state
+from gpsl.consensus.recovery.fence import Fence
 from gpsl.consensus.recovery.poll import Recovery
 from gpsl.consensus.replica_set import ReplicaSet
 from gpsl.storage import blobs
@@ -75,6 +76,21 @@ def recover_from_all_peers_but_one(monkeypatch):
     monkeypatch.setattr(
         Recovery, "_is_round_complete", lambda self: len(self._replies) >= len(self._polled_ids) - 1
     )
+
+
+def admit_earlier_incarnations(monkeypatch):
+    monkeypatch.setattr(
+        Raft, "admit_message", lambda self, _, message: self._network.merge_incarnations(message) is not None
+    )
+
+
+def keep_incarnations_in_memory(monkeypatch):
+    monkeypatch.setattr(Fence, "_write_incarnations", lambda self: None)
+    monkeypatch.setattr(Fence, "is_durable", lambda self, replica_id: True)
+
+
+def keep_votes_of_earlier_incarnations(monkeypatch):
+    monkeypatch.setattr(Raft, "_discard_votes", lambda self, peer_id: None)
 
 
 def commit_entries_of_earlier_terms(monkeypatch):

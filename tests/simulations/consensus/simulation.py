@@ -5,7 +5,7 @@ from random import Random
 from gpsl.consensus.environment import Limits
 from tests.simulations.consensus.applications import PrefixWorkload, SupervisedWorkload
 from tests.simulations.consensus.cluster import Cluster
-from tests.simulations.consensus.faults import FaultInjector, ReadFaultInjector
+from tests.simulations.consensus.faults import FaultInjector, HostFaultInjector, ReadFaultInjector
 from tests.simulations.consensus.replica_changes import ReplicaChanger
 
 FAULT_DURATION = 20.0
@@ -23,6 +23,10 @@ def run_change_seed(seed, is_tracing=False):
 
 def run_read_error_seed(seed, is_tracing=False):
     return run_seed(seed, is_tracing, injector_type=ReadFaultInjector)
+
+
+def run_host_seed(seed, is_tracing=False):
+    return run_seed(seed, is_tracing, injector_type=HostFaultInjector)
 
 
 def run_seed(

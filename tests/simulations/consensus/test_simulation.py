@@ -1,9 +1,10 @@
 import pytest
 
 from tests.simulations.consensus import planted_bugs
-from tests.simulations.consensus.checker import CHANGE_KINDS
+from tests.simulations.consensus.checker import CHANGE_KINDS, SafetyViolation
 from tests.simulations.consensus.simulation import (
     run_change_seed,
+    run_host_seed,
     run_read_error_seed,
     run_seed,
     run_staging_seed,
@@ -26,6 +27,19 @@ def test_random_faults_break_nothing_while_blobs_are_staged():
 def test_read_errors_break_neither_safety_nor_liveness():
     for seed in range(20):
         assert run_read_error_seed(seed).committed_entries
+
+
+def test_replaced_hosts_break_neither_safety_nor_liveness():
+    for seed in range(20):
+        assert run_host_seed(seed).committed_entries
+
+
+@pytest.mark.slow
+def test_replaced_hosts_detect_a_missing_fence(monkeypatch):
+    planted_bugs.admit_earlier_incarnations(monkeypatch)
+    with pytest.raises(SafetyViolation):
+        for seed in range(500):
+            run_host_seed(seed)
 
 
 def test_random_faults_break_nothing_while_the_replicas_change():

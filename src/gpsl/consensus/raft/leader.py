@@ -16,6 +16,8 @@ from gpsl.storage.files import Buffer
 
 CHECK_QUORUM_TIMEOUT = 1.5
 TRANSFER_TIMEOUT = 2.5
+ONLY_SUCCESSOR_TIMEOUT = 16.0
+"""Added to `TRANSFER_TIMEOUT` if no other replica can work. Each other winner would append another entry."""
 SLOW_WRITE_DELAY = 0.25
 """A local write is slow if it ends this long after the followers alone have committed its entry."""
 SLOW_DISK_TIMEOUT = 15.0
@@ -239,6 +241,8 @@ class Leader:
         successor_id, reason, deadline = self.transfer
         successor = None if successor_id is None else self.followers.get(successor_id)
         is_current = successor is None or successor.match_index == self._log.last_index
+        if application_problem and self._list_ready_followers() == [successor_id]:
+            deadline += ONLY_SUCCESSOR_TIMEOUT
         return reason if is_current or self._clock.now > deadline else None
 
     def begin_transfer(self, successor_id: int | None, reason: str) -> None:

@@ -9,6 +9,7 @@
   lost a blob. It transfers its leadership when its disk is slow or its application has a problem.
 - A follower acknowledges only durable entries. The leader counts the acknowledgement only if the follower
   has recovered (see `recovery`) and holds every referenced blob.
+- Only the latest process of each replica counts (see `recovery.fence`).
 - Every majority is a quorum of the last set of replicas in the log (see `replica_set`).
 - A vote or an acknowledgement counts only for a replica that has the sender's last committed entry. Within
   one history Raft implies this. It keeps a replica with another history (see `recovery`) from leading.
@@ -22,12 +23,13 @@ from msgspec.structs import replace
 
 from gpsl.consensus.blobs.transfer import Outbox
 from gpsl.consensus.disk_queue import DiskQueue
-from gpsl.consensus.environment import Clock, Network
+from gpsl.consensus.environment import Clock
 from gpsl.consensus.log import ReplicatedLog
 from gpsl.consensus.messages import (
     Append,
     AppendRejection,
     AppendReply,
+    FencedMessage,
     Heartbeat,
     LogReply,
     RecoveryReply,
@@ -40,6 +42,7 @@ from gpsl.consensus.messages import (
 from gpsl.consensus.metadata import Vote
 from gpsl.consensus.raft.leader import CHECK_QUORUM_TIMEOUT, Leader
 from gpsl.consensus.recovery.content_check import ContentCheck
+from gpsl.consensus.recovery.fence import Fence
 from gpsl.consensus.recovery.poll import Recovery
 
 logger = logging.getLogger(__name__)
@@ -62,7 +65,7 @@ class Raft:
         log: ReplicatedLog,
         content_check: ContentCheck,
         disk: DiskQueue,
-        network: Network,
+        network: Fence,
         outboxes: dict[int, Outbox],
         clock: Clock,
         random: Random,
@@ -105,6 +108,8 @@ class Raft:
     def start_recovery(self) -> None:
         """Act as a newly started replica, whose log may lack entries that it has acknowledged."""
         self._nonce = self._random.getrandbits(63)
+        self._network.begin_incarnation(self._nonce)
+        self._held_messages.clear()  # They are votes of the previous incarnation.
         self.recovery = Recovery(
             self.replica_id,
             self._outboxes.keys(),
@@ -138,6 +143,15 @@ class Raft:
             self.recovery.send_requests(self.term)
         elif self._clock.now >= self._campaign_deadline + delay and self._can_campaign():
             self._start_pre_vote()
+
+    def admit_message(self, peer_id: int, message: FencedMessage) -> bool:
+        """Apply the incarnations in `message`. Return False to drop it."""
+        for replica_id in self._network.merge_incarnations(message):
+            if replica_id == self.replica_id:
+                self._supersede_other_process()
+            else:
+                self._discard_votes(replica_id)
+        return self._network.admit_message(peer_id, message)
 
     def handle_message(self, peer_id: int, message: TermMessage) -> None:
         if message.term > self.term:
@@ -316,6 +330,10 @@ class Raft:
         reply = VoteReply(self.term, request.is_pre_vote, is_granted, commit_position)
         self._send_when_vote_is_durable(peer_id, reply)
 
+    def _discard_votes(self, peer_id: int) -> None:
+        self._votes.discard(peer_id)
+        self._pre_votes.discard(peer_id)
+
     def _count_vote(self, voter_id: int, is_pre_vote: bool) -> None:
         votes = self._pre_votes if is_pre_vote else self._votes
         if not votes:
@@ -420,6 +438,21 @@ class Raft:
 
     # Recovery
 
+    def _supersede_other_process(self) -> None:
+        """Another process of this replica has a later incarnation, and may have voted or acknowledged."""
+        previous = self.recovery
+        self.start_recovery()
+        assert self.recovery is not None
+        if previous is None:
+            logger.error(
+                "another process has run as replica %d, so this one recovers again; "
+                "run only one process with this bundle",
+                self.replica_id,
+            )
+        else:
+            self.recovery.is_overridden = previous.is_overridden
+            self.recovery.is_excluded = previous.is_excluded
+
     def _handle_recovery_request(self, peer_id: int, request: RecoveryRequest) -> None:
         if self.leader is not None:
             self.leader.handle_restart(peer_id, request.nonce)
@@ -435,12 +468,14 @@ class Raft:
             self.recovery is not None and self.recovery.is_excluded,
             self._content_check.get_checksum(),
             self._content_check.has_conflict(peer_id),
+            self._network.is_durable(peer_id),
         )
         self._network.send_control(peer_id, reply)
 
     def _advance_recovery(self, recovery: Recovery) -> None:
         is_complete = recovery.is_log_recovered() and not self._log.blobs.missing and not self.has_diverged
-        if is_complete and self._is_vote_durable():
+        is_fenced = self._network.is_durable(self.replica_id) and recovery.is_incarnation_replicated()
+        if is_complete and is_fenced and self._is_vote_durable():
             logger.info(
                 "replica %d recovered at term %d, index %d", self.replica_id, self.term, self._log.last_index
             )

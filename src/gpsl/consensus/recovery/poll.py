@@ -9,8 +9,9 @@ toward a commit:
 2. The durable log includes a rejoin entry: one that a leader created after it saw the nonce, and committed
    without this replica.
 
-In both cases every referenced blob, and the highest term seen, marked as voted, must be durable too. The
-rule is safe while at most a minority of the replicas has lost data and not yet recovered.
+In both cases every referenced blob, and the highest term seen, marked as voted, must be durable too, and
+a quorum must have stored the new incarnation (see `fence`). The rule is safe while at most a minority of the
+replicas has lost data and not yet recovered.
 
 An override, a restore of all replicas or another cluster's directory gives logs of different histories. Two
 replicas conflict if each lacks the other's last stable entry, which is impossible within one history. Polling
@@ -94,6 +95,11 @@ class Recovery:
         position, stable_position = self._target
         has_stable_entry = log.durable_index >= stable_position[1] and log.has_position(stable_position)
         return has_stable_entry and log.get_position(log.durable_index) >= position
+
+    def is_incarnation_replicated(self) -> bool:
+        """A quorum suffices, so that one peer's full disk does not block the recovery."""
+        peer_ids = [i for i, reply in self._latest_replies.items() if reply.is_incarnation_durable]
+        return self.is_overridden or self._log.replicas.is_quorum([self._replica_id, *peer_ids])
 
     def has_diverged(self) -> bool:
         if not self._conflicting_ids:

@@ -27,7 +27,7 @@ from gpsl.consensus.log_segments import (
     scan_records,
 )
 from gpsl.consensus.messages import PayloadChecksums
-from gpsl.consensus.metadata import LogSummary, Vote, load_metadata, read_metadata
+from gpsl.consensus.metadata import IncarnationVector, LogSummary, Vote, load_metadata, read_metadata
 from gpsl.consensus.replica_set import ReplicaSet, select_latest_set
 from gpsl.storage.blobs import (
     BLOB_DIRECTORY,
@@ -52,6 +52,7 @@ BACKUP_ADVICE = "no other replica exists, so restore the directory from a backup
 @dataclass
 class StoredState:
     vote: Vote
+    incarnations: IncarnationVector
     checkpoint_index: int
     committed: LogSummary
     """The stored checkpoint, advanced to the highest commit index in the log's records."""
@@ -125,6 +126,7 @@ def load_stored_state(
     next_index = committed.index + len(entries) + 1
     replicas = select_latest_set(committed_replicas, *(entry.replicas for entry in entries))
     vote = load_metadata(file_system, Vote)
+    incarnations = load_metadata(file_system, IncarnationVector)
     last_term = committed.term_starts[-1][1]
     term_id = entries[-1].term_id if entries else (last_term, committed.term_nonces.get(last_term, 0))
     gap = None
@@ -184,6 +186,7 @@ def load_stored_state(
     blob_files, pack_numbers = list_blobs(file_system), list_packs(file_system)
     return StoredState(
         vote,
+        incarnations,
         checkpoint_index,
         committed,
         committed_replicas,
