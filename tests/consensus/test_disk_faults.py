@@ -253,7 +253,7 @@ def test_a_corrupt_record_is_repaired_from_a_replica_that_does_not_know_its_comm
     file_system = cluster.nodes[0].file_system
     path = get_segment_path(list_segments(file_system)[-1])
     cluster.nodes[0].corrupt_file(path, len(file_system.read(path)) - 1)
-    assert cluster.scheduler.run_until(lambda: leader_log.corruption, interval=0.001)
+    cluster.wait_until(lambda: leader_log.corruption)
     cluster.wait_until(lambda: leader_log.corruption is None)
     assert follower_log.commit_index < index
     assert [entry.payload for entry, _ in scan_log(file_system, index, index)] == [b"entry"]

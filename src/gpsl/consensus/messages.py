@@ -6,6 +6,8 @@ so they never queue behind large messages.
 
 from typing import Literal, NamedTuple
 
+import msgspec
+
 from gpsl.consensus.interface import Entry, TermId
 from gpsl.consensus.replica_set import ReplicaSet
 from gpsl.transport.framing import Message
@@ -24,7 +26,7 @@ Incarnation = tuple[int, int]
 class FencedMessage(Message, kw_only=True):
     """A message that counts only from the latest incarnation of its sender. See `recovery.fence`."""
 
-    incarnations: dict[int, Incarnation] = {}
+    incarnations: dict[int, Incarnation] = msgspec.field(default_factory=dict)
     """By replica id, the latest that the sender knows."""
 
 

@@ -25,7 +25,7 @@ from gpsl.consensus.log_segments import (
     list_segments,
     scan_intact_records,
 )
-from gpsl.consensus.metadata import UnreadableMetadataError
+from gpsl.consensus.metadata import IncarnationVector, UnreadableMetadataError
 from gpsl.consensus.recovery.startup import Startup
 from gpsl.consensus.recovery.stored_state import StoredState, load_stored_state
 from gpsl.consensus.replica import Replica
@@ -174,7 +174,12 @@ class Process:
     # The replica's `Executor`, `Network` and `Application`.
 
     def submit(self, job, on_done):
-        self.schedule(self.node.draw_disk_delay(), self._run_job, job, partial(self.consensus.call, on_done))
+        random, draw_delay = self.random, self.node.draw_disk_delay
+        if any(isinstance(argument, IncarnationVector) for argument in getattr(job, "args", ())):
+            random = self._cluster.incarnation_random
+            draw_delay = partial(random.uniform, 0, self.node.max_disk_delay)
+        on_done = partial(self.consensus.call, on_done)
+        self.schedule(draw_delay(), self._run_job, job, on_done, random, draw_delay)
 
     def send_control(self, peer_id, message):
         self._cluster.network.send_message(self.replica_id, peer_id, message, False)
@@ -213,13 +218,13 @@ class Process:
         if self.replica and self.replica.watch_application(self.coordinator.get_cpu_time(), TICK_INTERVAL):
             raise SimulatedCrash
 
-    def _run_job(self, job, on_done):
+    def _run_job(self, job, on_done, random, draw_delay):
         try:
             outcome = job()
         except (OSError, StorageError) as error:
             outcome = error
-        if self.random.random() < 0.25:
-            self.schedule(self.node.draw_disk_delay(), on_done, outcome)
+        if random.random() < 0.25:
+            self.schedule(draw_delay(), on_done, outcome)
         else:
             on_done(outcome)
 
@@ -367,6 +372,8 @@ class Node:
 class Cluster:
     def __init__(self, seed, replica_count, build_application, limits=SMALL_LIMITS, is_tracing=False):
         self.random = Random(seed)
+        self.incarnation_random = Random(f"incarnations {seed}")
+        """For the writes of that file, so that they do not shift the faults of the tests' fixed seeds."""
         self.scheduler = Scheduler()
         addresses = [ReplicaAddress(f"host-{index}") for index in range(replica_count)]
         self.checker = HistoryChecker(ReplicaSet.from_addresses(addresses))
