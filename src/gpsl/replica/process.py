@@ -317,6 +317,7 @@ class _ReplicaProcess:
 
     async def _restart_workers(self) -> None:
         logger.error("restarting the trainer and the gateways: %s", self._coordinator.health.problem)
+        self._consensus.transport.pause_reading()  # The coordinator would send the new workers old requests.
         for child, connection in self._list_workers():
             connection.on_close = lambda _: None
             connection.abort()
