@@ -13,6 +13,7 @@ from torch.nn import functional
 from torch.utils.checkpoint import checkpoint
 
 import gpsl
+from gpsl.errors import TaskError
 from gpsl.ledger.layout import Layout, RowType
 from gpsl.model.tensors import encode_tensor
 from gpsl.replica.trainer.cpu import captured_step, operator_tape
@@ -153,6 +154,39 @@ def count_through_index(model, hidden):
     return hidden * hidden[(model.counter.add_(1) > CHANGE_STEP).long()]
 
 
+def mask_values(hidden):
+    return hidden / hidden[hidden > 0].mean()
+
+
+def sum_collected_features(model, hidden):
+    model.features.append(hidden)
+    result = mask_values(hidden) + sum(model.features)
+    model.features.clear()
+    return result
+
+
+def unpack_collected_features(model, hidden):
+    model.features.append(hidden)
+    result, (feature,) = mask_values(hidden), model.features
+    model.features.clear()
+    return result + feature
+
+
+def switch_mode(model, hidden):
+    hidden = model.norm(hidden)
+    model.norm.eval()
+    result = mask_values(hidden) + model.norm(hidden).detach()
+    model.norm.train()
+    return result
+
+
+def count_positive_batches(model, hidden):
+    """Only some passes change a Python object, so a pass that left it unchanged says nothing of the next."""
+    if hidden[0, 0] > 0:
+        model.history.append(None)
+    return hidden * (1 + len(model.history))
+
+
 CAPTURED_MODELS = {
     "sequential": lambda: nn.Sequential(nn.Linear(WIDTH, 32), nn.ReLU(), nn.Linear(32, CLASSES)),
     "in_place_first_layer": lambda: nn.Sequential(nn.ELU(inplace=True), nn.Linear(WIDTH, CLASSES)),
@@ -192,6 +226,10 @@ EAGER_MODELS = {
         lambda m, h: h + torch.rand(WIDTH, generator=m.generator), generator=torch.Generator()
     ),
     "data_dependent_shape": lambda: CustomModel(lambda model, hidden: hidden / hidden[hidden > 0].mean()),
+    "collected_features": lambda: CustomModel(sum_collected_features, features=[]),
+    "unpacked_features": lambda: CustomModel(unpack_collected_features, features=[]),
+    "switched_mode": lambda: CustomModel(switch_mode, norm=nn.BatchNorm1d(WIDTH)),
+    "data_dependent_change": lambda: CustomModel(count_positive_batches, history=[]),
     "data_dependent_gradient": lambda: CustomModel(lambda model, hidden: hidden + hidden.prod(1, True)),
     "checkpoint": lambda: CustomModel(lambda model, h: checkpoint(model.first, h, use_reentrant=False)),
     "cumulative_batch_norm": lambda: nn.Sequential(nn.BatchNorm1d(WIDTH, momentum=None), CustomModel()),
@@ -314,6 +352,28 @@ def test_replay_that_differs_is_rejected(monkeypatch):
         operator_tape.OperatorTape, "compile_calls", lambda *arguments: compile_calls(*arguments)[1:]
     )
     assert count_replayed_steps(monkeypatch, build_cnn) == 0
+
+
+def test_recording_that_outgrows_its_limit_completes_the_pass(monkeypatch):
+    def collect_features(model, hidden):
+        model.features.append(hidden)
+        result = hidden.repeat(1000, 1).mean() + sum(model.features)
+        model.features.clear()
+        return result
+
+    monkeypatch.setattr(operator_tape, "MAX_TAPE_BYTES", 10**5)
+    assert count_replayed_steps(monkeypatch, lambda: CustomModel(collect_features, features=[])) == 0
+
+
+def test_step_fails_if_an_exception_interrupts_the_recorded_repetition(monkeypatch):
+    def fail_in_index(tape, operator, types, args=(), kwargs=None):
+        if operator is torch.ops.aten.index.Tensor:
+            raise MemoryError
+        return operator(*args, **(kwargs or {}))
+
+    monkeypatch.setattr(operator_tape.OperatorTape, "__torch_dispatch__", fail_in_index)
+    with pytest.raises(TaskError, match="did not complete"):
+        train_model(monkeypatch, True, EAGER_MODELS["collected_features"])
 
 
 def test_large_step_is_not_captured(monkeypatch):

@@ -4,8 +4,12 @@ A replay gives the bits of an eager pass, so weights do not depend on which step
 
 1. `StateGuard` shows that the Task's code repeats its operations while certain Python values are unchanged.
    One eager pass must leave them unchanged, and they are checked before every replay.
-2. `OperatorTape` records the operations, and refuses those that depend on the values of tensors.
-3. A replay is compared with an eager pass, bit for bit.
+2. `OperatorTape` records a repetition of that pass, and refuses operations that depend on tensors' values.
+3. A replay is compared with the next step's eager pass, bit for bit.
+
+The repetition is the only additional call of the Task's code. It has the batch, the tensors and the random
+state of a pass that has changed no Python value, and it runs to its end, so it changes none either. It cannot
+replace that pass, because some kernels round differently while they are recorded.
 
 Anything else runs eagerly. See journal/decisions/step-capture.md.
 """
@@ -19,13 +23,15 @@ from typing import NamedTuple
 
 import torch
 
+from gpsl.errors import TaskError
 from gpsl.model.tensors import encode_tensor
+from gpsl.replica.trainer.cpu.instructions import Call
 from gpsl.replica.trainer.cpu.operator_tape import OperatorTape
 from gpsl.replica.trainer.cpu.state_guard import CaptureError, StateGuard
 
 logger = logging.getLogger(__name__)
 
-FIRST_CAPTURE_STEP = 8
+FIRST_CAPTURE_STEP = 7
 """The eager pass that starts the first attempt. Each further attempt waits four times as long."""
 
 
@@ -38,42 +44,73 @@ EagerPass = Callable[[torch.Tensor, torch.Tensor], PassResult]
 """Takes inputs and labels that it may modify, and sets the `grad` of the parameters."""
 
 
+class _Variant(NamedTuple):
+    calls: list[Call]
+    outcome: list[object]
+
+
 class _Replay:
     def __init__(
         self,
-        run_eagerly: EagerPass,
         guard: StateGuard,
         parameters: Sequence[torch.Tensor],
         inputs: torch.Tensor,
         labels: torch.Tensor,
     ) -> None:
+        """Copy the batch and the state, before the eager pass that `record_repetition` repeats."""
         if not inputs.is_cpu:
             raise CaptureError("it does not run on the CPU")
         if {t for t in guard.tensors if t.requires_grad} - set(parameters):
             raise CaptureError("a tensor outside the optimizer's parameters requires a gradient")
-        # Record on other values than those of the comparison, so that a stale buffer cannot pass it.
-        self._inputs, self._labels = inputs.clone().copy_(inputs.flip(0) / 2), labels.flip(0)
-        tape = OperatorTape([*guard.tensors, self._inputs, self._labels])
+        self._tensors, self._parameters = guard.tensors, parameters
+        self._inputs, self._labels = inputs.clone(), labels.clone()
+        self._tape = OperatorTape([*guard.tensors, self._inputs, self._labels])
+        self._rewind_tensors = _save_tensors(guard.tensors, parameters)
+        self._calls: list[Call] = []
+        self.is_verified = False
+
+    def record_repetition(self, run_eagerly: EagerPass) -> None:
         results: list[PassResult] = []
-        with _undo_changes(guard.tensors):
-            torch.default_generator.manual_seed(torch.initial_seed() + 1)
-            tape.record_function(lambda: results.append(run_eagerly(self._inputs.detach(), self._labels)))
+        with self._undo_changes():
+            self._rewind_tensors()
+            del self._rewind_tensors
+            self._tape.record_function(
+                lambda: results.append(run_eagerly(self._inputs.detach(), self._labels))
+            )
+            self._gradients = [(parameter, parameter.grad) for parameter in self._parameters]
         (self._result,) = results
-        self._gradients = [(parameter, parameter.grad) for parameter in parameters]
-        outputs = [*self._result, *(gradient for _, gradient in self._gradients)]
 
-        def encode_outcome(result: PassResult) -> list[object]:
-            tensors = [*result, *(p.grad for p in parameters), *guard.tensors, torch.get_rng_state()]
-            return [None if t is None else (t.stride(), bytes(encode_tensor(t))) for t in tensors]
-
-        with _undo_changes(guard.tensors):
-            expected = encode_outcome(run_eagerly(inputs.clone(), labels.clone()))
+    def list_variants(self, inputs: torch.Tensor, labels: torch.Tensor) -> list[_Variant]:
+        """Replay another batch than the recorded one, so that a stale buffer cannot give the right bits."""
+        outputs = [t for t in (*self._result, *(g for _, g in self._gradients)) if t is not None]
+        variants = []
         for is_native in (True, False):  # Another build of PyTorch may round unlike the instructions.
-            self._calls = tape.compile_calls([tensor for tensor in outputs if tensor is not None], is_native)
-            with _undo_changes(guard.tensors):
-                if encode_outcome(self.run_pass(inputs, labels)) == expected:
-                    return
+            self._calls = self._tape.compile_calls(outputs, is_native)
+            with self._undo_changes():
+                variants.append(_Variant(self._calls, self._encode_outcome(self.run_pass(inputs, labels))))
+        return variants
+
+    def select_variant(self, variants: list[_Variant], result: PassResult) -> None:
+        """Call this directly after the eager pass that has returned `result`."""
+        del self._tape
+        expected = self._encode_outcome(result)
+        for variant in variants:
+            if variant.outcome == expected:
+                self._calls, self.is_verified = variant.calls, True
+                return
         raise CaptureError("its replay differs from the eager pass")
+
+    def _encode_outcome(self, result: PassResult) -> list[object]:
+        tensors = [*result, *(p.grad for p in self._parameters), *self._tensors, torch.get_rng_state()]
+        return [None if t is None else (t.stride(), bytes(encode_tensor(t))) for t in tensors]
+
+    @contextlib.contextmanager
+    def _undo_changes(self) -> Iterator[None]:
+        restore_tensors = _save_tensors(self._tensors, self._parameters)
+        try:
+            yield
+        finally:
+            restore_tensors()
 
     def run_pass(self, inputs: torch.Tensor, labels: torch.Tensor) -> PassResult:
         self._inputs.copy_(inputs)
@@ -100,6 +137,8 @@ class CapturedPass:
         self._roots = roots
         self._parameters = parameters
         self._replay: _Replay | None = None
+        self._recording: _Replay | None = None
+        """It becomes `_replay` in the pass after its comparison, whose gradients are still eager ones."""
         self._guard: StateGuard | None = None
         """Set while the state equals one that an eager pass left unchanged."""
         self._called_code: set[CodeType] = set()
@@ -121,29 +160,54 @@ class CapturedPass:
 
     def run_pass(self, inputs: torch.Tensor, labels: torch.Tensor) -> PassResult:
         if self._guard and not self._guard.is_unchanged():
-            self._guard = self._replay = None
-        if self._guard and not self._replay:
-            with self._tolerate_failure():
-                batch = self._prepare_batch(inputs, labels)
-                self._replay = _Replay(self._run_eagerly, self._guard, self._parameters, *batch)
-                logger.info("the server-side step is replayed")
+            self._guard = self._replay = self._recording = None
+        if self._recording and self._recording.is_verified:
+            self._replay, self._recording = self._recording, None
         if self._replay:
             return self._replay.run_pass(inputs, labels)
+        batch = self._prepare_batch(inputs, labels)
+        if recording := self._recording:
+            self._recording = None
+            return self._verify_recording(recording, *batch)
 
         self._eager_count += 1
         if self._eager_count + 1 < self._next_capture_count:
-            return self._run_eagerly(*self._prepare_batch(inputs, labels))
+            return self._run_eagerly(*batch)
         if self._eager_count >= self._next_capture_count and self._called_code:
             self._next_capture_count *= 4
             with self._tolerate_failure():
                 self._guard = StateGuard(*self._roots, called_code=self._called_code)
+                recording = _Replay(self._guard, self._parameters, *batch)
+        guard, self._guard = self._guard, None
         with _record_calls() as called_code:
-            result = self._run_eagerly(*self._prepare_batch(inputs, labels))
-        if self._guard and not (
-            self._guard.is_unchanged() and called_code.isdisjoint(self._guard.skipped_code)
-        ):
-            self._abandon_capture("it changes Python objects")
+            result = self._run_eagerly(*batch)
         self._called_code = called_code
+        if guard and not (guard.is_unchanged() and called_code.isdisjoint(guard.skipped_code)):
+            self._abandon_capture("it changes Python objects")
+        elif guard and recording:
+            self._record_pass(guard, recording)
+        return result
+
+    def _record_pass(self, guard: StateGuard, recording: _Replay) -> None:
+        with self._tolerate_failure():
+            recording.record_repetition(self._run_eagerly)
+            self._guard, self._recording = guard, recording
+        if not guard.is_unchanged():  # Only an exception, such as a lack of memory, interrupts the pass.
+            raise TaskError(
+                "the repetition of a server-side pass did not complete, and has changed the Task's state; "
+                "the trainer's log has the cause"
+            )
+
+    def _verify_recording(self, recording: _Replay, inputs: torch.Tensor, labels: torch.Tensor) -> PassResult:
+        variants: list[_Variant] = []
+        with self._tolerate_failure():
+            variants = recording.list_variants(inputs, labels)
+        result = self._run_eagerly(inputs, labels)
+        if variants:
+            with self._tolerate_failure():
+                recording.select_variant(variants, result)
+                self._recording = recording
+                logger.info("the server-side step is replayed")
         return result
 
     @contextlib.contextmanager
@@ -169,14 +233,16 @@ def _record_calls() -> Iterator[set[CodeType]]:
         sys.settrace(previous_function)
 
 
-@contextlib.contextmanager
-def _undo_changes(tensors: Sequence[torch.Tensor]) -> Iterator[None]:
-    """Restore `tensors` and PyTorch's generator after the block."""
+def _save_tensors(tensors: Sequence[torch.Tensor], parameters: Sequence[torch.Tensor]) -> Callable[[], None]:
+    """Return a function that restores `tensors`, the `grad` of `parameters`, and PyTorch's generator."""
     storages = [(storage, storage.clone()) for storage in {tensor.untyped_storage() for tensor in tensors}]
-    generator_state = torch.get_rng_state()
-    try:
-        yield
-    finally:
+    gradients, generator_state = [parameter.grad for parameter in parameters], torch.get_rng_state()
+
+    def restore_tensors() -> None:
         torch.set_rng_state(generator_state)
         for storage, content in storages:
             storage.copy_(content)
+        for parameter, gradient in zip(parameters, gradients, strict=True):
+            parameter.grad = gradient
+
+    return restore_tensors

@@ -3,9 +3,10 @@
 A replay runs the same kernels without the Python layers, autograd, views and allocations around them.
 """
 
+import contextlib
 import functools
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import Any, NamedTuple
 
 import torch
@@ -98,39 +99,51 @@ class _Call(NamedTuple):
         return result if len(layouts) == 1 and source.storage not in _find_storages(self.args[1:]) else None
 
 
-class _RecordingAborted(BaseException):
-    """Ends a recording. It is not an `Exception`, so that the recorded code does not handle it."""
-
-
 class OperatorTape(TorchDispatchMode):
     """Records a function that reads and writes only `known_tensors` and the tensors that it creates."""
 
     def __init__(self, known_tensors: Iterable[torch.Tensor]) -> None:
         super().__init__()  # type: ignore[no-untyped-call]
         self._calls: list[_Call] = []
+        self._refusal: str | None = None
         self._known = {tensor.untyped_storage() for tensor in known_tensors}
         self._created: set[torch.UntypedStorage] = set()
         self._masked: set[torch.UntypedStorage] = set()
         self._total_bytes = sum(storage.nbytes() for storage in self._known)
         self._check_size()
 
-    def record_function(self, function: Callable[[], None]) -> None:
-        """Run `function`. Stop it with `CaptureError` before the first operator that cannot be replayed."""
-        try:
-            with self:
-                function()
-        except _RecordingAborted as abort:
-            raise CaptureError(str(abort)) from None
+    def record_function(self, function: Callable[[], object]) -> None:
+        """Run `function` to its end. Then raise `CaptureError` if its operators cannot be replayed."""
+        with self:
+            function()
+        if self._refusal is not None:
+            raise CaptureError(self._refusal)
 
     def __torch_dispatch__(
         self, func: OpOverload, types: Any, args: tuple[Any, ...] = (), kwargs: dict[str, Any] | None = None
     ) -> Any:
-        try:
-            return self._record_call(func, args, kwargs or {})
-        except CaptureError as error:
-            raise _RecordingAborted(error) from None
+        """Run every operator, also after a refusal: an interrupted function would leave partial changes."""
+        kwargs, references = kwargs or {}, None
+        with self._record_refusal():
+            if self._refusal is None:
+                references = self._check_call(func, args, kwargs)
+        result = func(*args, **kwargs)
+        with self._record_refusal():
+            if references:
+                self._append_call(func, *references, result)
+        return result
 
-    def _record_call(self, operator: OpOverload, args: tuple[Any, ...], kwargs: dict[str, Any]) -> Any:
+    @contextlib.contextmanager
+    def _record_refusal(self) -> Iterator[None]:
+        try:
+            yield
+        except Exception as error:
+            self._refusal, self._calls, self._created, self._masked = str(error), [], set(), set()
+
+    def _check_call(
+        self, operator: OpOverload, args: tuple[Any, ...], kwargs: dict[str, Any]
+    ) -> tuple[tuple[Any, ...], dict[str, Any]] | None:
+        """Return the arguments with references in place of tensors, or None for a view."""
         if operator is aten.lift_fresh.default:  # `torch.tensor` reads a list's tensors without an operator.
             raise CaptureError("it builds a tensor from Python values")
         arg_refs, kwarg_refs = tree_map_only(torch.Tensor, _TensorRef, (args, kwargs))
@@ -138,21 +151,24 @@ class OperatorTape(TorchDispatchMode):
         if inputs - self._known - self._created:
             raise CaptureError(f"{operator} reads a tensor of unknown origin")
         if operator.is_view or operator in (aten._unsafe_view.default, aten.unsafe_split.Tensor):
-            return operator(*args, **kwargs)
+            return None
         if not _is_replayable(operator):
             raise CaptureError(f"it uses {operator}")
         if operator is aten.sum.default and inputs & self._masked:
             raise CaptureError("it sums a masked tensor")
-        result = operator(*args, **kwargs)
+        return arg_refs, kwarg_refs
+
+    def _append_call(
+        self, operator: OpOverload, arg_refs: tuple[Any, ...], kwarg_refs: dict[str, Any], result: Any
+    ) -> None:
         results = [None if tensor is None else _TensorRef(tensor) for tensor in tree_leaves(result)]
         self._calls.append(_Call(operator, arg_refs, kwarg_refs, results))
-        created = _find_storages(results) - inputs
+        created = _find_storages(results) - _find_storages((arg_refs, kwarg_refs))
         self._created |= created
         if operator.overloadpacket in _MASKING_OPERATORS:
             self._masked |= _find_storages(results)
         self._total_bytes += sum(storage.nbytes() for storage in created)
         self._check_size()
-        return result
 
     def _check_size(self) -> None:
         if self._total_bytes > MAX_TAPE_BYTES:
