@@ -184,10 +184,8 @@ def test_task_that_cannot_be_checked_is_refused(tmp_path):
             (tmp_path / "lock").unlink()
             super().replace_trainer()
 
-    run = SeparateHostsRun({"path": str(tmp_path / "lock")}, task_name=f"{__name__}:SingleInstanceTask")
     with pytest.raises(TrainerFailedError, match=r"a second instance .* FileExistsError"):
-        run.train_windows()
-    assert run.completed_steps == 0
+        SeparateHostsRun({"path": str(tmp_path / "lock")}, task_name=f"{__name__}:SingleInstanceTask")
 
 
 class MemoryBankTask(CountingTask):

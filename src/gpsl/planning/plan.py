@@ -18,7 +18,7 @@ from gpsl.client.datasets.sample_loader import SampleLoader
 from gpsl.client.passes.engine import ClientEngine
 from gpsl.client.passes.inputs import iterate_tensors
 from gpsl.errors import ConfigurationError
-from gpsl.model.loading import build_client_model, build_server_model, convert_task_errors
+from gpsl.model.loading import build_client_model, build_server_model, convert_task_errors, load_task
 from gpsl.model.tensors import WeightsCodec
 from gpsl.planning.calibration import measure_machine, measure_prefetch
 from gpsl.planning.costs import CostRequest, Measurement, measure_costs, open_dataset
@@ -290,7 +290,7 @@ def _run_client_scheduler(
 ) -> tuple[list[int], TensorSizes]:
     """Return the steps before each parameter group's first rate above 0, and `sizes` with the peak rate."""
     with convert_task_errors("running the client-side scheduler"):
-        model = SplitModel(engine.task, engine.training.seed, engine.device)
+        model = SplitModel(load_task(engine.settings), engine.training.seed, engine.device)
         model.reset_optimizers(pipeline, total_steps)
         optimizer, peak_rate = model.client.optimizer, sizes.client_learning_rate
         if not (optimizer and model.client.has_plain_optimizer):
@@ -366,7 +366,7 @@ def _measure_exposure(
 def _has_varying_activations(request: PlanRequest, loader: SampleLoader) -> bool:
     """Return whether the dataset, its next epoch or the client model changes a row at constant weights."""
     engine, rows = loader.engine, select_probe_rows(loader, PROBE_SAMPLE_COUNT)
-    model = build_client_model(engine.task, engine.training.seed, engine.device)
+    model = build_client_model(load_task(engine.settings), engine.training.seed, engine.device)
     weights = memoryview(WeightsCodec(model).encode_weights())
 
     def compute_activations(source: SampleLoader, index: int) -> bytes:
@@ -383,7 +383,7 @@ def _has_varying_activations(request: PlanRequest, loader: SampleLoader) -> bool
 
 
 def _measure_cuts(loader: SampleLoader, iteration_count: int, thread_count: int = 1) -> CutResults:
-    task, training, cpu = loader.engine.task, loader.engine.training, torch.device("cpu")
+    task, training, cpu = load_task(loader.engine.settings), loader.engine.training, torch.device("cpu")
     min_count, max_count = RECONSTRUCTION_SAMPLE_LIMITS
     torch.set_num_threads(1)
     with convert_task_errors("reconstructing the inputs, which --iterations 0 skips"):

@@ -2,6 +2,7 @@
 
 import itertools
 import math
+from unittest.mock import patch
 
 import pytest
 import torch
@@ -11,7 +12,9 @@ from torch.nn.utils.rnn import pack_padded_sequence
 import gpsl
 from gpsl.client.passes.engine import ClientEngine
 from gpsl.errors import GpslError, TaskError
+from gpsl.model.loading import load_task
 from gpsl.model.tensors import decode_rows, encode_tensor
+from gpsl.replica.trainer.evaluation import evaluation_model
 from gpsl.replica.trainer.evaluation.grouped_loss import MAX_GROUP_ROWS, compute_grouped_loss
 from gpsl.settings import RunSettings, TrainingSettings
 from tests.replica.trainer.test_trainer import BATCH_SIZE, CPU, TrainerFailedError
@@ -411,8 +414,9 @@ def build_evaluator(run_model, compute_loss):
     run = build_run(RecipeTask, recipe="sum")
     evaluator = run.trainer._evaluator
     (layer := nn.Linear(CUT, CLASSES)).forward = run_model
-    vars(evaluator._model.task).update(build_server_model=lambda: layer, compute_loss=compute_loss)
-    evaluator.load_state(run.state, run.layout)
+    vars(task := load_task(run.settings)).update(build_server_model=lambda: layer, compute_loss=compute_loss)
+    with patch.object(evaluation_model, "load_task", return_value=task):
+        evaluator.load_state(run.state, run.layout)
     return evaluator
 
 

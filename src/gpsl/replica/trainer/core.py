@@ -170,6 +170,7 @@ class Trainer:
         digest = request.initial_weights_digest
         initial_weights = None if digest is None else self._read_blob(digest)
         self._engine.initialize_state(request.pipeline, request.total_steps, initial_weights)
+        self._evaluator.set_trained_model(self._engine.model)
         schedule = self._engine.client_updater.get_schedule(0)
         build_blobs = self._complete_state(self._begin_state())
         self._send(lambda: messages.Initialized(request.training_pass, *build_blobs(), schedule))

@@ -24,6 +24,7 @@ from gpsl.replica.trainer.state.built_values import (
     replace_built_values,
 )
 from gpsl.replica.trainer.state.halves import SplitModel
+from gpsl.replica.trainer.state.instances import replace_model
 from gpsl.replica.trainer.step.client_guard import ClientGradientGuard, ClientHalfGuard
 from gpsl.replica.trainer.step.client_update import ClientUpdater
 from gpsl.replica.trainer.step.server_step import ServerTrainer, WindowBatches
@@ -62,12 +63,12 @@ class TrainingEngine:
     def initialize_state(
         self, pipeline: PipelineSettings, total_steps: int, initial_weights: bytes | None = None
     ) -> None:
-        """Build the state of step 0. Training begins with a `restore_state` of it."""
+        """Build the state of step 0, in a new `model`. Training begins with a `restore_state` of it."""
         self._set_threads(PipelineSettings())  # The followers have built their models with that count.
         values = None
         if initial_weights is not None:  # After a code change, the builders run without those weights.
             values = build_values(self.model, self._settings, pipeline, total_steps)
-        self.model = SplitModel(self.model.task, self._training.seed, self._device)
+        self.model = replace_model(self.model, self._settings)
         if initial_weights is not None:
             self.model.load_initial_weights(initial_weights)
         self.model.reset_optimizers(pipeline, total_steps)

@@ -1,7 +1,8 @@
 """Checks before a run's first step that split training of its Task equals plain PyTorch, across a restore.
 
-A second instance of the Task trains in a plain loop on a few rows of the first batch. The trainer's model
-restores that instance's state of the middle step, as a new leader would, and must reproduce the later steps.
+A second instance of the Task trains in a plain loop on a few rows of the first batch. A third one
+restores its state of the middle step, as a new leader would, and must reproduce the later steps. The instance
+that trains the run takes none of these steps, because a restore may miss what they leave in it.
 Validation then runs on the first batch. The clients check their own passes, in `gpsl.client.checks`.
 """
 
@@ -27,6 +28,7 @@ from gpsl.replica.trainer.evaluation.evaluator import Evaluator, has_validation
 from gpsl.replica.trainer.evaluation.metric_check import check_metrics
 from gpsl.replica.trainer.state.created_values import CreatedValueCheck, mark_descriptors
 from gpsl.replica.trainer.state.halves import SplitModel
+from gpsl.replica.trainer.state.instances import build_next_model
 from gpsl.replica.trainer.step.client_guard import ClientGradientGuard, ClientParameterError
 from gpsl.replica.trainer.step.server_step import ServerTrainer
 from gpsl.settings import RunSettings
@@ -85,15 +87,22 @@ class TaskCheck:
                         f"cannot be checked: {cause}; let several instances exist in one process"
                     )
                 continue
-            with convert_task_errors("continuing from a saved state"):
-                actual = yield from self._train_from_state(model, middle_state, row_count)
+            with (
+                model.task_state.preserve_state_dict(),
+                model.preserve_shared_state(),
+                convert_task_errors("continuing from a saved state"),
+            ):
+                restored = build_next_model(model, self.settings)
+                restored.task.pipeline = model.task.pipeline
+                actual = yield from self._train_from_state(restored, middle_state, row_count)
+                attributes = restored.list_attributes()
             if difference := _find_difference(actual, expected):
                 raise TaskError(
                     f"after a restore, {difference} differs from plain PyTorch, so a failover would change "
                     "the result; save what the steps change in Task.state_dict, let the two optimizers' "
                     "hooks share no changing value, and use no unseeded generator or nondeterministic kernel"
                 )
-            self._created_values.check_restored_attributes(model.list_attributes())
+            self._created_values.check_restored_attributes(attributes)
             break
         if losses and has_validation(model.task):
             yield

@@ -1,7 +1,6 @@
 """The Task and the server half of an evaluation. Every forward pass starts from the committed state."""
 
 import contextlib
-import functools
 import zlib
 from collections.abc import Callable, Iterator
 from typing import Any
@@ -48,7 +47,7 @@ class EvaluationModel:
 
     def __init__(self, settings: RunSettings, trained: SplitModel, device: torch.device) -> None:
         self._settings, self._training = settings, settings.training
-        self._trained, self._device = trained, device
+        self.trained, self._device = trained, device
         self._halves: list[torch.nn.Module] = []
         self._parameter_groups: list[dict[str, Any]] = []
         self._variables_tree: dict[str, Any] = {}
@@ -57,32 +56,18 @@ class EvaluationModel:
         self._constants: dict[AttributePath, tuple[object, int]] = {}
         """The large values that training does not copy either, with their checksums."""
         self._generators = PrivateGenerators(())
+        self.task: Task
+        """Each evaluation has a new instance, because a builder may change a module of the constructor."""
         self._layout: Layout
         self._restore_committed_state: Callable[[], None]
-
-    @functools.cached_property
-    def task(self) -> Task:
-        """An instance of its own, because a Task may return the same modules from every call."""
-        return load_task(self._settings)
-
-    @functools.cached_property
-    def _task_attributes(self) -> AttributeStore:
-        task = self.task
-        return AttributeStore(
-            "other_attributes",
-            lambda: list_namespaces({"": task}, task, self._halves),
-            task,
-            (),
-            self._device,
-        )
 
     @contextlib.contextmanager
     def isolate_from_training(self) -> Iterator[None]:
         """Undo what the block does to the global variables and objects that the trained Task has too."""
         with (
             torch.no_grad(),
-            self._trained.task_state.preserve_state_dict(),
-            self._trained.preserve_shared_state(),
+            self.trained.task_state.preserve_state_dict(),
+            self.trained.preserve_shared_state(),
             contextlib.ExitStack() as stack,
         ):
             stack.callback(self._save_attributes(self._shared_namespaces))
@@ -91,14 +76,14 @@ class EvaluationModel:
     def load_state(self, state: bytes | memoryview, layout: Layout) -> tuple[memoryview, int | None]:
         """Return the client-side weights of `state`, and their version unless it is the newest."""
         self._layout, self._shared_namespaces, trees = layout, {}, decode_state(state)
-        self._trained.remove_descriptors(trees)
+        self.trained.remove_descriptors(trees)
         trees["server"]["model"] |= select_inference_weights(trees)[1]
         paired_client = trees.get("paired_client", {})
         trees["client"]["model"] |= paired_client.get("model", {})
         with self.isolate_from_training(), contextlib.ExitStack() as stack:
             # The Task's constructor may set another count.
             stack.callback(set_trainer_threads, torch.get_num_threads(), self._device)
-            for _, store in self._trained.stores:
+            for _, store in self.trained.stores:
                 stack.enter_context(store.preserve_attributes())
             self._build_halves()
             client_traces = self._trace_client_code(REFERENCE_PASS_COUNT)
@@ -155,19 +140,21 @@ class EvaluationModel:
                 )
 
     def _build_halves(self) -> None:
-        if self._halves:
-            self._task_attributes.reset_attributes()
+        self._halves, self.task = [], load_task(self._settings)
         builders = build_client_model, build_server_model
         halves = [build_model(self.task, self._training.seed, self._device) for build_model in builders]
-        trained_halves = [self._trained.client.model, self._trained.server.model]
+        trained_halves = [self.trained.client.model, self.trained.server.model]
         if find_shared_tensor(torch.nn.ModuleList(halves), torch.nn.ModuleList(trained_halves)):
             raise TaskError("validation needs each Task instance to build modules of its own")
         self._halves = halves
 
     def _load_trees(self, trees: dict[str, Any]) -> None:
         task, (client_model, model), tree = self.task, self._halves, trees["server"]
-        attributes = self._task_attributes  # Its initial values precede the optimizers, as in training.
-        variables, self._variables_tree = self._trained.task_state.variables, trees.get("task", {})
+        halves = self._halves
+        attributes = AttributeStore(  # Its initial values precede the optimizers, as in training.
+            "other_attributes", lambda: list_namespaces({"": task}, task, halves), task, (), self._device
+        )
+        variables, self._variables_tree = self.trained.task_state.variables, trees.get("task", {})
         self._parameter_groups = build_validation_optimizers(task, self._halves, trees)
         if not attributes.restore_local_objects(tree) or tree.get("attributes_local"):
             create_local_objects(task, model, (), self._layout, self._device)
@@ -193,7 +180,7 @@ class EvaluationModel:
             if path[1] not in saved_names and is_plain_data(value)
             if len(content := try_encode(value) or b"") > MAX_COPIED_BYTES
         }
-        trained_ids = {i for _, store in self._trained.stores for i in store.list_mutable_ids()}
+        trained_ids = {i for _, store in self.trained.stores for i in store.list_mutable_ids()}
         own_ids = set(map(id, (*model.parameters(), *model.buffers())))
         own_ids |= {
             id(x) for x in flatten_namespaces(namespaces).values() if _has_no_content(x)
@@ -223,7 +210,7 @@ class EvaluationModel:
         namespaces = [
             *list_model_namespaces(model, task).values(),
             *list_namespaces({"": task}, task, self._halves).values(),
-            *self._trained.task_state.variables.list_namespaces().values(),
+            *self.trained.task_state.variables.list_namespaces().values(),
             *(Namespace(x) for x in (*registries, *self._parameter_groups) if isinstance(x, dict)),
         ]
         return {str(index): namespace for index, namespace in enumerate(namespaces)}

@@ -47,6 +47,9 @@ class Evaluator:
         self._pooled_metrics: PooledMetrics | None = None
         self._layout: Layout
 
+    def set_trained_model(self, trained: SplitModel) -> None:
+        self._model.trained = trained
+
     def handle_request(
         self, request: messages.EvaluationRequest, read_blob: Callable[[bytes], bytes]
     ) -> messages.EvaluationReply | messages.StateUnreadable:

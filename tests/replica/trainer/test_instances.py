@@ -1,0 +1,91 @@
+"""A builder is called once on an instance of the Task, and no check runs in the instance that trains."""
+
+import pytest
+import torch
+from torch import nn
+
+from gpsl.replica.messages import trainer_messages as messages
+from tests.replica.trainer.test_task_state import CachingTask, SlicingTask, build_network
+from tests.replica.trainer.test_trainer import DIGEST, STEP_COUNT, SplitRun, TrainerFailedError, fail_over
+from tests.training.reference import assert_weights_close
+
+
+def scale_weight(network):
+    network[4].weight.data *= 4
+
+
+def scale_gradient(network):
+    network[4].weight.register_hook(lambda gradient: 0.1 * gradient)
+
+
+def scale_outputs(network):
+    network[4].register_forward_hook(lambda layer, inputs, outputs: 2 * outputs)
+
+
+EDITS = {edit.__name__: edit for edit in (scale_weight, scale_gradient, scale_outputs)}
+
+
+class EditingTask(SlicingTask):
+    def build_server_model(self):
+        EDITS[self.config["edit"]](self.network)
+        return super().build_server_model()
+
+
+class EditedTask(SlicingTask):
+    """Makes the same edit once, whatever the number of calls."""
+
+    def __init__(self):
+        super().__init__()
+        EDITS[self.config["edit"]](self.network)
+
+
+class SharedEditingTask(EditingTask, CachingTask):
+    pass
+
+
+class BatchSizeTask(SlicingTask):
+    """Appends each batch's size to a list that no restore reaches."""
+
+    def compute_loss(self, outputs, labels):
+        vars(nn).setdefault("batch_sizes", []).append((id(self), len(labels)))
+        return super().compute_loss(outputs, labels)
+
+
+def start_run(task_class, **config):
+    return SplitRun(config, task_name=f"{__name__}:{task_class.__name__}")
+
+
+def evaluate_zeros(run):
+    run.send_request(messages.BeginEvaluation(1, run.layout, DIGEST))
+    rows = (bytes(2 * kind.row_bytes) for kind in (run.layout.activation, run.layout.label))
+    run.send_request(messages.EvaluateRows(1, 0, *map(memoryview, rows)))
+    (reply,) = run.send_request(messages.FinishEvaluation(1, 0, []))
+    return reply.result.metrics
+
+
+@pytest.mark.parametrize("edit", EDITS)
+def test_edit_of_a_builder_applies_once_in_training_and_in_each_evaluation(edit):
+    run, expected_run = (start_run(task_class, edit=edit) for task_class in (EditingTask, EditedTask))
+    (repeated,) = run.send_request(messages.Initialize(2, run.pipeline, STEP_COUNT, None))
+    run.state = memoryview(repeated.state.content)
+    run.restore_state()
+    assert_weights_close(run.train_windows(), expected_run.train_windows(before_window=fail_over), 0)
+    assert [evaluate_zeros(run) for _ in range(2)] == [evaluate_zeros(expected_run)] * 2
+
+
+@pytest.mark.parametrize("edit", EDITS)
+def test_builder_that_edits_a_module_of_all_instances_is_refused(monkeypatch, edit):
+    monkeypatch.setattr(CachingTask, "cached_network", build_network())
+    with pytest.raises(TrainerFailedError, match=r"each instance of the Task changes the .*'server\.4"):
+        start_run(SharedEditingTask, edit=edit)
+
+
+def test_instance_that_trains_takes_only_the_steps_of_the_run(monkeypatch):
+    monkeypatch.setattr(torch.nn, "batch_sizes", [], raising=False)
+    run = start_run(BatchSizeTask)
+    run.train_window(run.batches[:1])
+    trained_id = id(run.trainer._engine.model.task)
+    assert len(torch.nn.batch_sizes) > 1
+    assert [size for task_id, size in torch.nn.batch_sizes if task_id == trained_id] == [
+        len(run.batches[0][1])
+    ]
