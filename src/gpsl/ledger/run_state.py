@@ -114,9 +114,9 @@ class RunState(msgspec.Struct):
     sealed_windows: list[commands.SealWindow] = []
     """The seals of the uncommitted windows, from index `window_count` on."""
     continued_window_limit: int = 0
-    """The windows below this index were sealed before the last `ContinueRun`."""
+    """The windows below this index were sealed before the last `ContinueRun` or change of the code."""
     has_changed_rates: bool = False
-    """Whether a `ContinueRun` may have changed the learning rates or the loss of a sealed window."""
+    """Whether either may have changed the learning rates or the loss of a sealed window."""
     discarded_sample_count: int = 0
     """The samples of discarded sealed windows, in all epochs."""
     leaving_clients: set[int] = set()
@@ -386,20 +386,16 @@ class RunState(msgspec.Struct):
         return self.sealed_windows[offset] if offset < len(self.sealed_windows) else None
 
     def matches_seal(self, repetition: commands.SealWindow) -> bool:
-        """Return whether `repetition` agrees with the window's committed seal.
-
-        Only a continuation changes the gradients by more than another replica's rounding.
-        """
+        """Return whether `repetition` agrees with the window's committed seal."""
         seal = self.get_seal(repetition.window_index)
         if seal is None:
             return True
-        is_continued = seal.window_index < self.continued_window_limit
         if seal.attempt == commands.UNKNOWN_ATTEMPT:
+            is_continued = seal.window_index < self.continued_window_limit
             is_changed = self.has_changed_rates or seal.step_count != repetition.step_count
             return not (seal.has_changed_rows or (is_continued and is_changed))
-        return seal.input_checksum == repetition.input_checksum and (
-            not is_continued or seal.gradient_checksum == repetition.gradient_checksum
-        )
+        has_same_gradients = repetition.gradient_checksum.startswith(seal.gradient_checksum)
+        return has_same_gradients and seal.input_checksum == repetition.input_checksum
 
     def passes_checkpoint(self, completed_steps: int) -> bool:
         interval = self.settings.training.checkpoint_interval_steps

@@ -6,6 +6,7 @@ import pytest
 
 from gpsl.protocol import operator_messages as api
 from gpsl.replica.coordinator.step.seals import Seals
+from gpsl.replica.messages.window_buffer import WindowBuffer
 from gpsl.sampling import build_sample_order
 from tests.simulations.cluster import model
 from tests.simulations.cluster.simulation import Simulation
@@ -116,6 +117,32 @@ def test_sealed_window_with_other_activations_waits_until_they_are_restored(monk
     monkeypatch.setattr(Simulation, "_handle_status", record_reason)
     simulation = run_with_fault_at_seal(monkeypatch, change_activations, has_failover=True)
     assert "other activations or labels" in reasons[0]
+    assert simulation.history.run.dropped_count == 0
+
+
+def test_sealed_window_with_other_gradients_waits_until_they_are_restored(monkeypatch):
+    compute_checksum, handle_status, reasons = (
+        WindowBuffer.compute_gradient_checksum,
+        Simulation._handle_status,
+        [],
+    )
+
+    def change_gradients(*_):
+        def compute_other_checksum(buffer, batch_size):
+            buffer.activation_gradients[0] ^= not reasons
+            return compute_checksum(buffer, batch_size)
+
+        monkeypatch.setattr(WindowBuffer, "compute_gradient_checksum", compute_other_checksum)
+
+    def record_reason(simulation, status):
+        if status.leader and status.leader.guarded_loss:
+            reasons.append(status.leader.blocked_reason)
+        else:
+            handle_status(simulation, status)
+
+    monkeypatch.setattr(Simulation, "_handle_status", record_reason)
+    simulation = run_with_fault_at_seal(monkeypatch, change_gradients, has_failover=True)
+    assert "computes other gradients" in reasons[0]
     assert simulation.history.run.dropped_count == 0
 
 

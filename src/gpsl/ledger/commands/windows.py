@@ -45,7 +45,7 @@ class SealWindow(BaseCommand, frozen=True, tag="SealWindow"):
     input_checksum: bytes
     """Of its activations and labels."""
     gradient_checksum: bytes
-    """Of its last step's activation gradients, which depend on the learning rates of the steps before."""
+    """Of its last step's activation gradients, followed by that of the earlier ones, which 0.5.0 omitted."""
     has_changed_rows: bool = False
     """Whether 0.3.0 may have summed it with other rows. No repetition matches such a seal."""
 

@@ -77,7 +77,9 @@ class WindowBuffer:
         return _compute_rows_checksum(self.activations, self.labels)
 
     def compute_gradient_checksum(self, batch_size: int) -> bytes:
-        return _compute_rows_checksum(self.activation_gradients[-batch_size:])
+        """See `SealWindow.gradient_checksum`."""
+        parts = self.activation_gradients[-batch_size:], self.activation_gradients[:-batch_size]
+        return b"".join(_compute_rows_checksum(rows) for rows in parts if len(rows))
 
 
 def _compute_rows_checksum(*arrays: Bytes) -> bytes:

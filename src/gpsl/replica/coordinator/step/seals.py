@@ -6,8 +6,8 @@ Rules:
 - Windows are sealed in order, and their keys arrive in order.
 - A window is exposed if its key has arrived, or if an earlier leader has sealed it. Only the leader that has
   sealed a window can unseal it, while it is not exposed and no connection can still deliver its key.
-- An exposed window keeps its rows, activations and labels. If it cannot be repeated with them, training waits
-  until an operator drops its samples, and those of the later sealed windows, whose gradients depend on it.
+- An exposed window keeps its rows, activations, labels and activation gradients. If it cannot be repeated
+  with them, training waits until an operator drops its samples, and those of the later sealed windows.
 """
 
 import copy
@@ -51,7 +51,8 @@ class Seals:
         self._closing_clients: set[int] = set()
         self._is_unsealing = False
         self._changed_window: int | None = None
-        """A window whose last repetition had other inputs than its seal."""
+        """A window whose last repetition had other inputs or gradients than its seal."""
+        self._change_cause = ""
 
     def is_exposed(self, window_index: int) -> bool:
         return window_index < self._first_unexposed_window
@@ -90,7 +91,7 @@ class Seals:
                 self._proposer.propose(window.seal)
                 self._proposer.call_when_committed(functools.partial(self._handle_seal_commit, index))
             if not run.matches_seal(window.seal):
-                self._changed_window = index
+                self._changed_window, self._change_cause = index, _describe_change(run, window.seal)
                 return
             if index == self._changed_window:
                 self._changed_window = None
@@ -167,11 +168,7 @@ class Seals:
                 names = [repr(self._proposer.proposed.clients[client].name) for client in sorted(clients)]
                 loss = self.build_loss(f"they get no answer from {', '.join(names[:MAX_LISTED_CLIENTS])}")
             elif self._changed_window in indices:
-                loss = self.build_loss(
-                    "gpsl 0.3.0 has changed their rows"
-                    if any(seal.has_changed_rows for seal in run.sealed_windows)
-                    else "a client now sends other activations or labels for them"
-                )
+                loss = self.build_loss(self._change_cause)
         if loss and not self.guarded_loss:
             logger.error("%s", loss.reason)
         self.guarded_loss = loss
@@ -194,6 +191,14 @@ class Seals:
 
     def _handle_seal_commit(self, window_index: int) -> None:
         self._uncommitted_seals -= Counter([window_index])
+
+
+def _describe_change(run: RunState, repetition: commands.SealWindow) -> str:
+    if any(seal.has_changed_rows for seal in run.sealed_windows):
+        return "gpsl 0.3.0 has changed their rows"
+    if (seal := run.get_seal(repetition.window_index)) and seal.input_checksum == repetition.input_checksum:
+        return "the server half now computes other gradients for them"
+    return "a client now sends other activations or labels for them"
 
 
 def count_unchanged_windows(run: RunState, command: commands.Command) -> int:

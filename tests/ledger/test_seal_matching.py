@@ -1,0 +1,47 @@
+"""A sealed window is repeated only with the activation gradients of its seal."""
+
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from gpsl.ledger import commands
+from gpsl.ledger.run_state import RunState
+from gpsl.ledger.transitions import apply_run_command
+from gpsl.replica.messages.window_buffer import WindowBuffer
+from gpsl.settings import RunSettings
+from tests.ledger.test_row_identity import BUILD
+
+BATCH_SIZE, STEP_COUNT = 2, 3
+
+
+def build_seal(changed_row=None, step_count=STEP_COUNT):
+    gradients = np.zeros((BATCH_SIZE * step_count, 4), np.uint8)
+    if changed_row is not None:
+        gradients[changed_row] = 1
+    checksum = WindowBuffer.compute_gradient_checksum(
+        SimpleNamespace(activation_gradients=gradients), BATCH_SIZE
+    )
+    return commands.SealWindow(0, 1, STEP_COUNT, b"inputs", checksum)
+
+
+def seal_run(seal):
+    return RunState(b"run", RunSettings(), 1, None, None, b"", build=BUILD, sealed_windows=[seal])
+
+
+@pytest.mark.parametrize("changed_row", [None, *range(BATCH_SIZE * STEP_COUNT)])
+def test_every_row_of_every_step_is_compared(changed_row):
+    assert seal_run(build_seal()).matches_seal(build_seal(changed_row)) == (changed_row is None)
+
+
+def test_seal_with_only_the_last_step_still_matches():
+    run = seal_run(build_seal(step_count=1))
+    assert run.matches_seal(build_seal()) and not run.matches_seal(build_seal(changed_row=-1))
+
+
+def test_accepted_code_ends_the_match_of_a_seal_without_checksums():
+    run = seal_run(commands.SealWindow(0, commands.UNKNOWN_ATTEMPT, STEP_COUNT, b"", b""))
+    assert run.matches_seal(build_seal())
+    apply_run_command(run, commands.RecordBuild(0, 0, replace(BUILD, task_digest="b")), b"")
+    assert run.continued_window_limit == 1 and not run.matches_seal(build_seal())
