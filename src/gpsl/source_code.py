@@ -10,6 +10,8 @@ from collections.abc import Mapping
 CODE_MISMATCH = "its Task code differs from the run's"
 SERVER_VALUE_CHANGE = "which the Task's builders, loss or metrics read"
 MAX_NAMED_FILES = 10
+UNCOMPARED_DIGEST = b"written"
+"""Stands for the digest of a data file that the Task itself writes."""
 
 
 def has_same_code(source: bytes, other_source: bytes) -> bool:
@@ -25,6 +27,15 @@ def describe_code_difference(digests: Mapping[str, bytes], expected_digests: Map
     if len(differences) > MAX_NAMED_FILES:
         differences[MAX_NAMED_FILES:] = [f"and {len(differences) - MAX_NAMED_FILES} more"]
     return f"{CODE_MISMATCH}: {', '.join(differences)}" if differences else ""
+
+
+def describe_data_difference(digests: Mapping[str, bytes], expected_digests: Mapping[str, bytes]) -> str:
+    """Like `describe_code_difference`, without the files that either host has written."""
+    written_names = {n for n, d in (*digests.items(), *expected_digests.items()) if d == UNCOMPARED_DIGEST}
+    return describe_code_difference(
+        {name: digest for name, digest in digests.items() if name not in written_names},
+        {name: digest for name, digest in expected_digests.items() if name not in written_names},
+    )
 
 
 def remove_comments(source: bytes) -> bytes:

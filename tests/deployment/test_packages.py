@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import sys
 
 import msgspec
 import pytest
@@ -140,6 +141,7 @@ def test_truncated_archive_is_refused():
 def test_module_that_an_imported_one_hides_is_refused(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     monkeypatch.syspath_prepend(tmp_path)
+    monkeypatch.setattr(sys, "meta_path", list(sys.meta_path))
     with pytest.raises(PackageError, match="hides the Task package's module 'random'"):
         install_archive(encode_archive({"random.py": b""}), tmp_path / "target", "random:Task")
 

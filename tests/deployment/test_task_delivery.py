@@ -1,11 +1,12 @@
 """Tasks reach real replicas and clients that have none installed, as far as each clinic's policy allows."""
 
 import random
+import re
 from datetime import UTC, datetime, timedelta
 
 import pytest
 
-from tests.cli.harness import Deployment, run_gpsl_process, wait_until
+from tests.cli.harness import Deployment, run_gpsl, run_gpsl_process, wait_until
 from tests.model.task_files import write_files
 
 TASK_SOURCE = """
@@ -146,3 +147,26 @@ def test_local_task_runs_no_delivered_code_and_a_policy_limits_the_download(tmp_
         export = "export", "--output", tmp_path / "model", "--bundle", deployment.bundles / "operator"
         run_gpsl_process(*export)
         assert "scale.txt" in run_gpsl_process(*export, "--local-task", exit_code=1).stderr
+
+
+@pytest.mark.slow
+def test_revoked_package_computes_no_further_step_until_it_is_approved_again(tmp_path):
+    write_task(tmp_path, "first")
+    with Deployment(tmp_path, 1, ["approving"]) as deployment:
+        deployment.start_replica(0)
+        start_client(deployment, "approving")
+        deployment.wait_for_leader()
+        options = *list_task_options(deployment, "first", 4), "--set=cluster.departure_timeout_s=300"
+        output = deployment.run_operator("run", "start", *options, "--no-check", "--pause-at", 1).stdout
+        arguments = [re.search("package ([0-9a-f]{64})", output)[1], "--bundle"]
+        arguments += [deployment.bundles / "clients/approving", "--state-dir"]
+        arguments += [deployment.get_state_directory("approving")]
+        wait_for_problem(deployment, "approving", "approval")
+        run_gpsl("package", "approve", *arguments)
+        deployment.run_operator("run", "wait", "--step", 1)
+        run_gpsl("package", "revoke", *arguments)
+        deployment.run_operator("run", "resume")
+        wait_for_problem(deployment, "approving", "approval")
+        assert deployment.get_status()["run"]["committed_steps"] == 1
+        run_gpsl("package", "approve", *arguments)
+        deployment.run_operator("run", "wait")

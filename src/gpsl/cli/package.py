@@ -112,7 +112,7 @@ def revoke_approval(package_id: IdArgument, bundle: BundleOption, state_dir: Sta
     with _open_store(bundle, state_dir) as store:
         store.remove_approval(package_id := _select_id(package_id, store.list_approvals()))
     print_lines(
-        f"Task package {package_id} is no longer approved. If the client runs it, restart the client."
+        f"Task package {package_id} is no longer approved. A client that needs the approval stops it."
     )
 
 

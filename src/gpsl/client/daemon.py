@@ -1,7 +1,8 @@
 """The process of a deployed client.
 
 It imports the Task once and serves one run. It restarts itself for the next run, for changed files when the
-run has other code than it has served, and to repeat a failed import. So nothing of one run reaches the next.
+run has other code than it has served, to repeat a failed import, and when the package's approval is revoked.
+So nothing of one run reaches the next.
 """
 
 import asyncio
@@ -10,13 +11,14 @@ import logging
 import os
 import signal
 import time
+from collections.abc import Iterator
 from contextlib import ExitStack, suppress
 from datetime import datetime
 from typing import NamedTuple
 
 import torch
 
-from gpsl.client.connection.protocol import ClientProtocol, Worker
+from gpsl.client.connection.protocol import ClientProtocol, Priority, Worker
 from gpsl.client.connection.runner import ClientConfig, ClientRunner, ComputeResources, Dialer
 from gpsl.client.package_store import PackageStore
 from gpsl.client.records import read_client_names
@@ -118,7 +120,8 @@ class _SingleRunRunner(_LoggingRunner):
         super().__init__(config, resources, dialer, process_id=process_id, packages=self._packages)
         self.needs_restart = asyncio.Event()
         self._run_id: bytes | None = None
-        self._served_digest: str | None = None
+        self._is_revoked = False
+        self._served_code: tuple[str, dict[str, bytes] | None] | None = None
         self._import_error: TaskError | None = None
         self._package_id: str | None = None
         """Set once `_install_task` has succeeded. It is empty for a run without a package."""
@@ -157,8 +160,30 @@ class _SingleRunRunner(_LoggingRunner):
         if self._import_error:
             raise self._import_error
         worker = super().open_worker(announcement)
-        self._served_digest = announcement.task_digest
+        self._served_code = announcement.code_key
         return worker
+
+    def send(self, replica: int, message: wire.ClientMessage) -> None:
+        if self._check_approval():  # Heartbeats check it for an idle client.
+            super().send(replica, message)
+
+    def schedule_job(self, priority: Priority, job: Iterator[None]) -> None:
+        super().schedule_job(priority, self._run_while_approved(job))
+
+    def _run_while_approved(self, job: Iterator[None]) -> Iterator[None]:
+        with suppress(StopIteration):
+            while self._check_approval():
+                yield next(job)
+
+    def _check_approval(self) -> bool:
+        """Return whether the imported Task may still run. Only a restart ends all of its threads."""
+        packages, package_id = self._packages, self._package_id
+        if packages and package_id and not (self._is_revoked or packages.is_allowed(package_id)):
+            logger.info("restarting, because the approval of package %s is revoked", package_id)
+            self._is_revoked = True
+            self._loop.call_soon_threadsafe(self.stop)
+            self._loop.call_soon_threadsafe(self.needs_restart.set)
+        return not self._is_revoked
 
     def report_failure(self, error: Exception) -> None:
         if not self.needs_restart.is_set():
@@ -190,7 +215,7 @@ class _SingleRunRunner(_LoggingRunner):
             return "the run has another Task package"
         if self._import_error:
             return "the import of the Task has failed" if time.monotonic() >= self._import_retry_at else ""
-        if announcement.task_digest != self._served_digest and TASK_MODULES.has_changed_files():
+        if announcement.code_key != self._served_code and TASK_MODULES.has_changed_files():
             return "the Task's files have changed"
         return ""
 

@@ -15,6 +15,7 @@ one than `signing-time`: a replica could otherwise bring back code that the oper
 
 import contextlib
 import hashlib
+import os
 import re
 from pathlib import Path
 
@@ -114,6 +115,10 @@ class PackageStore:
     def list_approvals(self) -> list[str]:
         return sorted(path.name for path in self._approvals_directory.glob("[0-9a-f]*"))
 
+    def is_allowed(self, package_id: str) -> bool:
+        """An approval that cannot be read does not count."""
+        return self._policy.task_source == "signed" or os.path.exists(self._approvals_directory / package_id)
+
     def add_approval(self, package_id: str) -> None:
         create_directory(self._approvals_directory)
         write_file_atomically(self._approvals_directory / package_id, b"")
@@ -160,7 +165,7 @@ class PackageStore:
 
     def _check_approval(self, settings: RunSettings) -> None:
         package_id = compute_package_id(settings)
-        if self._policy.task_source != "signed" and package_id not in self.list_approvals():
+        if not self.is_allowed(package_id):
             raise PolicyError(
                 f"its policy requires the clinic's approval of Task package {package_id}; "
                 "`gpsl package show` on its host describes the package"

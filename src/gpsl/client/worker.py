@@ -123,7 +123,7 @@ class ClientWorker:
 
     def adopt_datasets(self, previous: "ClientWorker") -> None:
         """Keep the epochs' datasets through a continuation, since the data may have changed meanwhile."""
-        has_same_code = previous._announcement.task_digest == self._announcement.task_digest
+        has_same_code = previous._announcement.code_key == self._announcement.code_key
         if previous._run_directory == self._run_directory and has_same_code:
             self._epochs.adopt_epochs(previous._epochs)
 

@@ -15,6 +15,7 @@ from gpsl.errors import ConfigurationError, GpslError, TaskError
 from gpsl.logs import escape_surrogates
 from gpsl.model.batch_norm import check_batch_independence
 from gpsl.model.determinism import describe_nondeterministic_kernel, require_deterministic_kernels
+from gpsl.model.package_imports import has_package_directory
 from gpsl.model.private_generators import PrivateGenerators
 from gpsl.model.randomness import seed_generators
 from gpsl.model.splitting.model_part import list_aliases, list_model_parts
@@ -58,7 +59,7 @@ def convert_task_errors(action: str) -> Iterator[None]:
 def import_task_class(name: str) -> type[Task]:
     """Import `module:Class` from the Python path or the directory in which the command was started."""
     module_name, class_name = split_task_name(name)
-    if get_start_directory() not in sys.path:
+    if get_start_directory() not in sys.path and not has_package_directory():
         sys.path.append(get_start_directory())
     with convert_task_errors(f"importing task {name!r}"):
         task_class = getattr(TASK_MODULES.import_module(module_name), class_name)
@@ -73,7 +74,8 @@ def load_task(settings: RunSettings) -> Task:
     seed_generators(
         torch.device("cpu"), settings.training.seed, "task", shares_seed=not settings.has_independent_seeds
     )
-    with convert_task_errors(f"constructing task {settings.training.task!r}"):
+    name = settings.training.task
+    with convert_task_errors(f"constructing task {name!r}"), TASK_MODULES.record_data_files(name):
         task = task_class.__new__(task_class)
         task.config, task.training_settings = decode_task_value(settings.task), settings.training
         task._run_settings = settings
@@ -89,7 +91,10 @@ def _find_module_generators(task_class: type[Task]) -> PrivateGenerators:
 
 def build_client_model(task: Task, seed: int, device: torch.device) -> torch.nn.Module:
     seed_generators(device, seed, "client model", shares_seed=not task._run_settings.has_independent_seeds)
-    with convert_task_errors("build_client_model"):
+    with (
+        convert_task_errors("build_client_model"),
+        TASK_MODULES.record_data_files(task.training_settings.task),
+    ):
         model = _prepare_model(_check_module(task.build_client_model(), "build_client_model"), device)
     check_batch_independence(model)
     _check_client_parameters(model)
@@ -98,7 +103,8 @@ def build_client_model(task: Task, seed: int, device: torch.device) -> torch.nn.
 
 def build_server_model(task: Task, seed: int, device: torch.device) -> torch.nn.Module:
     seed_generators(device, seed, "server model", shares_seed=not task._run_settings.has_independent_seeds)
-    with convert_task_errors("build_server_model"):
+    name = task.training_settings.task
+    with convert_task_errors("build_server_model"), TASK_MODULES.record_data_files(name, is_server_only=True):
         return _prepare_model(_check_module(task.build_server_model(), "build_server_model"), device)
 
 

@@ -4,17 +4,22 @@ Each file is read once, when the Task is imported. A later import in a method co
 the file or its cached bytecode holds by then. The Task cannot load any other module of the user.
 """
 
+import contextlib
 import importlib
 import inspect
+import os
 import sys
 import traceback
+from collections.abc import Iterator
 from importlib.machinery import SourceFileLoader
 from pathlib import Path
-from types import CodeType, ModuleType
+from types import CodeType, FrameType, ModuleType
 
 from gpsl.errors import TaskRuleError
 from gpsl.model.task_code import SourceFile, TaskCode, is_task_file, read_task_code
+from gpsl.model.task_data import DataFile, FileAccesses, describe_data_files, hash_file
 from gpsl.settings import split_task_name
+from gpsl.source_code import UNCOMPARED_DIGEST
 
 _get_library_code = SourceFileLoader.get_code
 
@@ -29,22 +34,55 @@ class TaskModules:
         """The source files that the Task's import has run."""
         self._codes: dict[str, TaskCode] = {}
         """By the name of a Task's module, once its import has ended."""
+        self._data_files: dict[str, dict[str, DataFile]] = {}
+        """By the name of a Task's module, and then by the file's name."""
+        self._accesses = FileAccesses()
+        self._import_directories: set[Path] = set()
+        """The entries of `sys.path` that may hold the user's modules."""
 
     def import_module(self, module_name: str) -> ModuleType:
         if module_name in sys.modules:
             return importlib.import_module(module_name)
         self._module_name, self._files, self._executed_files = module_name, {}, []
         self._codes.pop(module_name, None)
+        self._import_directories = {Path(os.path.abspath(entry)) for entry in sys.path}
         # Unlike a finder in `sys.meta_path`, this also covers `importlib.util.spec_from_file_location`.
         SourceFileLoader.get_code = lambda loader, name: self._compile_module(loader, name)  # type: ignore[arg-type, assignment, method-assign]
         try:
-            module = importlib.import_module(module_name)
+            with self._accesses.record_accesses() as accesses:
+                module = importlib.import_module(module_name)
         except BaseException:
             self._module_name, self._files = "", {}
             raise
         self._codes[module_name] = code = read_task_code(module_name, self._executed_files)
         self._files = {file.path: file for file in code.files}
+        self._data_files[module_name] = describe_data_files(accesses, code.files)
+        self._add_import_directories()
         return module
+
+    @contextlib.contextmanager
+    def record_data_files(self, task_name: str, is_server_only: bool = False) -> Iterator[None]:
+        """Add the files that the Task reads in the block. Raise if one has changed since an earlier read."""
+        with self._accesses.record_accesses() as accesses:
+            yield
+        if not accesses:
+            return
+        files = self.get_data_files(task_name)
+        for name, file in describe_data_files(
+            accesses, self.get_code(task_name).files, is_server_only
+        ).items():
+            earlier = files.get(name, file)
+            if UNCOMPARED_DIGEST in (earlier.digest, file.digest):
+                file = file._replace(digest=UNCOMPARED_DIGEST)
+            elif earlier.digest != file.digest:
+                raise TaskRuleError(
+                    f"the Task's file {name} has changed since this process first read it; restore it, or "
+                    "restart the process"
+                )
+            files[name] = file._replace(is_server_only=earlier.is_server_only and is_server_only)
+
+    def get_data_files(self, task_name: str) -> dict[str, DataFile]:
+        return self._data_files.setdefault(split_task_name(task_name)[0], {})
 
     def get_code(self, task_name: str) -> TaskCode:
         """Return the code of the imported Task `module:Class`. After a plain import, it is read now."""
@@ -54,9 +92,12 @@ class TaskModules:
         return self._codes[module_name]
 
     def has_changed_files(self) -> bool:
-        """Return whether a new process would import other code than `import_module` has."""
+        """Return whether a new process would import other code or data than `import_module` has."""
         if not self._module_name:
             return False
+        data_files = self._data_files[self._module_name].values()
+        if any(file.digest not in (UNCOMPARED_DIGEST, hash_file(file.path)) for file in data_files):
+            return True
         importlib.invalidate_caches()
         try:
             files = [file._replace(source=file.path.read_bytes()) for file in self._executed_files]
@@ -85,13 +126,31 @@ class TaskModules:
             return False
         if f"{self._module_name}.".startswith(f"{file.module_name}."):
             return True
-        callers = [
-            self._files.get(Path(frame.f_code.co_filename))
+        frames = [
+            frame
             for frame, _ in traceback.walk_stack(inspect.currentframe())
             if not str(frame.f_globals.get("__name__")).startswith(("importlib", __name__))
         ]
-        directories = {known_file.root_directory for known_file in self._files.values()}
-        return any(callers if file.root_directory in directories else callers[:1])
+        index = next((i for i, f in enumerate(frames) if Path(f.f_code.co_filename) in self._files), None)
+        if index is None:
+            return False
+        if index == 0 or file.root_directory in {known.root_directory for known in self._files.values()}:
+            return True
+        if file.path in self._accesses.written_modules or any(map(_is_module_body, frames[:index])):
+            return False  # A library has generated it, or needs it for its own import.
+        if self._module_name not in self._codes:
+            self._add_import_directories()
+        return Path(os.path.abspath(file.root_directory)) in self._import_directories
+
+    def _add_import_directories(self) -> None:
+        """Add the entries that the Task's import has added. A hidden one is a library's download cache."""
+        for directory in (Path(os.path.abspath(entry)) for entry in sys.path):
+            if not any(part.startswith(".") for part in directory.parts):
+                self._import_directories.add(directory)
+
+
+def _is_module_body(frame: FrameType) -> bool:
+    return frame.f_code.co_name == "<module>" and not frame.f_code.co_filename.startswith("<")
 
 
 TASK_MODULES = TaskModules()

@@ -354,15 +354,21 @@ class Announcement(Message, tag="Announcement"):
     """The run before this one in the ledger, if any. The client records it for the audit."""
     task_files: dict[str, bytes] = msgspec.field(default_factory=dict)
     """The digest of each file of the run's Task code, by its relative name."""
+    data_files: dict[str, bytes] | None = None
+    """The same for the data files that a client reads to define the Task. None if they are unknown."""
 
     def __post_init__(self) -> None:
         if isinstance(table := self.settings, dict):
             self.settings = convert_known_values(table, RunSettings)
 
     @property
+    def code_key(self) -> tuple[str, dict[str, bytes] | None]:
+        return self.task_digest, self.data_files
+
+    @property
     def task_key(self) -> object:
         """A client loads the Task again when this changes, as after other limits or accepted code."""
-        return self.run_id, self.settings.training, self.task_digest
+        return self.run_id, self.settings.training, self.code_key
 
 
 class RevocationUpdate(Message, tag="RevocationUpdate"):

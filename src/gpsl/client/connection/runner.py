@@ -41,7 +41,7 @@ from gpsl.protocol import client_messages as wire
 from gpsl.protocol.masking import GradientMasker
 from gpsl.sampling.permutation import INDEX_DTYPE
 from gpsl.settings import ClusterSettings
-from gpsl.source_code import describe_code_difference
+from gpsl.source_code import UNCOMPARED_DIGEST, describe_code_difference, describe_data_difference
 from gpsl.transport.compression import CpuBudget, FrameCodec
 from gpsl.transport.connection import Connection
 from gpsl.transport.dialing import Connector
@@ -284,6 +284,7 @@ class ClientRunner:
             )
         resources = self._resources
         engine = call_task_code(resources.directory, lambda: resources.get_engine(announcement))
+        _check_data_files(announcement, config.context.data_dir)
         self._directory = self._directory or WorkingDirectory(resources.directory.path)
         worker = ClientWorker(
             engine,
@@ -439,6 +440,19 @@ def _check_task_code(announcement: wire.Announcement) -> None:
     import_task_class(task_name)
     digests = TASK_MODULES.get_code(task_name).file_digests
     if difference := describe_code_difference(digests, announcement.task_files):
+        raise ConfigurationError(difference)
+
+
+def _check_data_files(announcement: wire.Announcement, data_dir: Path | None) -> None:
+    """The files of `data_dir` are the clinic's own, unless the Task's modules are there too."""
+    if announcement.data_files is None:
+        return
+    task_name = announcement.settings.training.task
+    files = TASK_MODULES.get_data_files(task_name)
+    digests = {name: file.digest for name, file in files.items()}
+    if data_dir and not any(f.path.is_relative_to(data_dir) for f in TASK_MODULES.get_code(task_name).files):
+        digests |= {name: UNCOMPARED_DIGEST for name, f in files.items() if f.path.is_relative_to(data_dir)}
+    if difference := describe_data_difference(digests, announcement.data_files):
         raise ConfigurationError(difference)
 
 

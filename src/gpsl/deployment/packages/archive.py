@@ -24,6 +24,7 @@ from gpsl.errors import ConfigurationError
 from gpsl.settings import split_task_name
 from gpsl.storage.owned_directory import create_owned_directory
 from gpsl.transport.framing import HEADER
+from gpsl.working_directory import get_start_directory
 
 MAGIC = b"gpsl task package 1\n"
 MAX_PACKAGE_BYTES = 2**30
@@ -87,13 +88,15 @@ def extract_archive(archive: bytes | memoryview, directory: Path) -> None:
 
 def install_archive(archive: bytes | memoryview, directory: Path, task_name: str) -> None:
     """Extract a verified `archive` to `directory`, the new working directory and first import path."""
+    from gpsl.model.package_imports import add_package_directory  # It imports PyTorch.
+
     try:
         create_owned_directory(directory := directory.absolute())
         extract_archive(archive, directory)
     except OSError as error:
         raise PackageError(f"cannot extract the Task package: {error.strerror}") from error
+    add_package_directory(directory, get_start_directory())
     os.chdir(directory)
-    sys.path.insert(0, str(directory))
     importlib.invalidate_caches()
     name = split_task_name(task_name)[0].partition(".")[0]
     spec = importlib.util.find_spec(name)
@@ -105,9 +108,13 @@ def install_archive(archive: bytes | memoryview, directory: Path, task_name: str
 @contextlib.contextmanager
 def install_temporarily(archive: bytes | memoryview, task_name: str) -> Iterator[None]:
     """Within the block, the Task is imported from a copy of the archive's files, as on every other host."""
-    with tempfile.TemporaryDirectory(prefix="gpsl-task-") as directory, contextlib.chdir(directory):
-        install_archive(archive, Path(directory, "task"), task_name)
-        yield
+    import_paths, finders = list(sys.path), list(sys.meta_path)
+    with tempfile.TemporaryDirectory(prefix="gpsl-task-") as directory, contextlib.chdir(os.curdir):
+        try:
+            install_archive(archive, Path(directory, "task"), task_name)
+            yield
+        finally:
+            sys.path[:], sys.meta_path[:] = import_paths, finders
 
 
 def check_package_size(byte_count: int, file_count: int = 0) -> None:

@@ -137,6 +137,7 @@ class RunLeader:
                 prepared.task_digest,
                 past_runs[-1].run_id if past_runs else b"",
                 task_files=prepared.task_files,
+                data_files=prepared.client_data_files,
                 chain_leaves=run.chain_leaves,
             ),
         )

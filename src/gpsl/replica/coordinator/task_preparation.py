@@ -102,7 +102,10 @@ class TaskPreparation:
         if not (build and prepared):
             return build
         return msgspec.structs.replace(
-            build, task_digest=prepared.task_digest, former_task_digest=prepared.former_task_digest
+            build,
+            task_digest=prepared.task_digest,
+            former_task_digest=prepared.former_task_digest,
+            data_digests=prepared.data_digests,
         )
 
     @property
@@ -144,9 +147,9 @@ class TaskPreparation:
         run, build = self._leadership.latest_state.run, self.build
         if not (run and run.build and build) or run.is_finished or build.has_same_arithmetic(run.build):
             return ""
-        if not run.initialization and msgspec.structs.replace(build, task_digest="").has_same_arithmetic(
-            run.build
-        ):
+        if not run.initialization and msgspec.structs.replace(
+            build, task_digest="", data_digests={}
+        ).has_same_arithmetic(run.build):
             return ""  # No state comes from the recorded code yet.
         return (
             f"it does not train, because the run's build is {run.build}; install that build here, or run "

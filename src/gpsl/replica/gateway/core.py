@@ -433,6 +433,7 @@ class Gateway:
                     self._chain.link_count,
                     task_digest=leadership.task_digest,
                     task_files=leadership.task_files,
+                    data_files=leadership.data_files,
                     previous_run_id=leadership.previous_run_id,
                 )
             )

@@ -40,6 +40,7 @@ class Leadership(Message):
     previous_run_id: bytes = b""
     task_files: dict[str, bytes] = msgspec.field(default_factory=dict)
     chain_leaves: bytes = b""
+    data_files: dict[str, bytes] = msgspec.field(default_factory=dict)
 
 
 class SettingsChanged(Message):

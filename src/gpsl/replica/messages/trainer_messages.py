@@ -154,6 +154,10 @@ class Prepared(Message):
     """See `Build`."""
     unaveraged_weight_bytes: int | None = None
     """The size of the leading part of the client-side weights, which determines a row. None means all."""
+    data_digests: dict[str, str] = msgspec.field(default_factory=dict)
+    """See `Build`."""
+    client_data_files: dict[str, bytes] = msgspec.field(default_factory=dict)
+    """See `Announcement.data_files`."""
 
     def get_tensor_sizes(self, layout: Layout) -> TensorSizes:
         return msgspec.structs.replace(

@@ -1,0 +1,125 @@
+"""Records the data files that a Task reads from its own directories while it defines its model.
+
+That is at its import, in its constructor and in its model builders. Such a file, like a label table, is as
+much a part of the Task as its code. A file that this process writes is a cache or a log, and is not compared.
+"""
+
+import contextlib
+import hashlib
+import inspect
+import os
+import sys
+import threading
+import traceback
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+from typing import Any, NamedTuple
+
+from gpsl.model.object_kinds import is_installed_path
+from gpsl.model.task_code import SourceFile
+from gpsl.source_code import UNCOMPARED_DIGEST
+
+_SOURCE_READERS = "importlib._bootstrap", "zipimport", "linecache", "tokenize", "gpsl.model.task_"
+"""These modules read `.py` files to import or to display them."""
+
+
+class DataFile(NamedTuple):
+    path: Path
+    digest: bytes
+    is_server_only: bool
+    """Whether only `build_server_model` has read it, which no client calls."""
+
+
+class FileAccesses:
+    """Observes `open` through an audit hook, which also sees the calls of libraries."""
+
+    def __init__(self) -> None:
+        self.written_modules: set[Path] = set()
+        """The `.py` files that this process has generated."""
+        self._accesses: dict[Path, bool] | None = None
+        self._is_observing = False
+        self._thread_id = 0
+
+    @contextlib.contextmanager
+    def record_accesses(self) -> Iterator[dict[Path, bool]]:
+        """Yield whether each file that this thread opens in the block was opened for writing."""
+        if not self._is_observing:
+            self._is_observing = True
+            sys.addaudithook(self._handle_event)
+        outer = self._accesses, self._thread_id
+        accesses: dict[Path, bool] = {}
+        self._accesses, self._thread_id = accesses, threading.get_ident()
+        try:
+            yield accesses
+        finally:
+            self._accesses, self._thread_id = outer
+
+    def _handle_event(self, event: str, arguments: tuple[Any, ...]) -> None:
+        if event == "open":
+            self._add_access(arguments[0], bool(arguments[2] & (os.O_WRONLY | os.O_RDWR)))
+        elif event == "os.rename":
+            self._add_access(arguments[1], True)
+
+    def _add_access(self, file: object, is_write: bool) -> None:
+        accesses = self._accesses if self._thread_id == threading.get_ident() else None
+        if (accesses is None and not is_write) or not isinstance(file, str | bytes | os.PathLike):
+            return
+        try:
+            path = Path(os.path.abspath(os.fsdecode(file)))
+        except OSError:  # The working directory was deleted, so the call fails too.
+            return
+        if is_write and path.suffix == ".py":
+            self.written_modules.add(path)
+        if accesses is not None and path.suffix != ".pyc" and (is_write or not _is_source_read(path)):
+            accesses[path] = is_write or accesses.get(path, False)
+
+
+def _is_source_read(path: Path) -> bool:
+    if path.suffix not in (".py", ".zip"):
+        return False
+    names = (
+        str(frame.f_globals.get("__name__")) for frame, _ in traceback.walk_stack(inspect.currentframe())
+    )
+    return next(
+        (name for name in names if name != __name__ and not name.startswith("pathlib")), ""
+    ).startswith(_SOURCE_READERS)
+
+
+def describe_data_files(
+    accesses: dict[Path, bool], source_files: list[SourceFile], is_server_only: bool = False
+) -> dict[str, DataFile]:
+    """Return the accessed files of the directories of `source_files`, by a name that all hosts share."""
+    prefixes, data_files = _list_own_directories(source_files), {}
+    for path, is_written in accesses.items():
+        if not (directory := next((parent for parent in reversed(path.parents) if parent in prefixes), None)):
+            continue
+        name = prefixes[directory] / path.relative_to(directory)
+        is_library_file = is_installed_path(str(path)) and not is_installed_path(f"{directory}/")
+        is_source = any(name == Path(file.name) for file in source_files)
+        if is_source or is_library_file or any(part.startswith((".", "__pycache__")) for part in name.parts):
+            continue
+        if digest := UNCOMPARED_DIGEST if is_written else hash_file(path):
+            data_files[ascii(str(name))[1:-1]] = DataFile(path, digest, is_server_only)
+    return data_files
+
+
+def hash_file(path: Path) -> bytes:
+    """Return no bytes unless `path` is a readable, regular file."""
+    with contextlib.suppress(OSError):
+        if path.is_file():
+            with path.open("rb") as file:
+                return hashlib.file_digest(file, "sha256").digest()
+    return b""
+
+
+def _list_own_directories(source_files: Iterable[SourceFile]) -> dict[Path, Path]:
+    """Map each directory to its path below the entry of `sys.path`. Libraries share an installed entry."""
+    prefixes = {}
+    for file in source_files:
+        root, package = Path(file.root_directory), Path(file.name.partition("/")[0])
+        directories = {root / package: package} if "/" in file.name else {}
+        if root != root.parent and not is_installed_path(file.root_directory):
+            directories[root] = Path()
+        for directory, prefix in directories.items():
+            prefixes[directory] = prefixes[directory.resolve()] = prefix
+    return prefixes
