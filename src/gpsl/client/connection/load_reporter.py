@@ -1,7 +1,7 @@
 """Tells the leader about completed loading work while that work blocks the client's event loop.
 
 A report uses connections of its own, on another thread's event loop. The session may have ended during the
-load, the leader may have changed, and a bandwidth limit's relay runs on the blocked loop.
+load, the leader may have changed, and a bandwidth limit may have a backlog.
 If those connections reach no leader, the report goes over the session, which may still work.
 """
 
