@@ -3,6 +3,8 @@
 import shutil
 from types import SimpleNamespace
 
+from msgspec.structs import replace
+
 from gpsl.client.worker import ClientWorker
 from gpsl.protocol import client_messages as wire
 from gpsl.replica.coordinator.epoch.inventory import build_allocation
@@ -17,10 +19,13 @@ class Clinic:
         self.directory, self.state_directory = directory, directory / "state"
         self.load_datasets = load_datasets or (lambda: self.datasets)
         self.salt, self.summary, self.trained = b"secret", b"", set()
-        self.run_index = -1
+        self.run_index, self.is_evaluation = -1, False
         self.start_run()
 
-    def start_run(self, has_initial_weights=False):
+    def start_run(self, has_initial_weights=False, is_evaluation=False, source_index=None):
+        """`source_index` is the run whose export an evaluation validates."""
+        self.summary = self.earlier_summary = self.earlier_summary if self.is_evaluation else self.summary
+        self.is_evaluation, self.source_index = is_evaluation, source_index
         self.run_index, self.has_initial_weights = self.run_index + 1, has_initial_weights
         self.step, self.allocation = 0, None
         self.trained = self.trained if has_initial_weights else set()
@@ -34,6 +39,11 @@ class Clinic:
             load_validation_dataset=lambda _: self.load_datasets()[1],
         )._source
         source.engine.is_model_checked = True
+        if self.is_evaluation:
+            source_id = b"" if self.source_index is None else bytes([self.source_index] * 16)
+            source.engine.settings = replace(
+                source.engine.settings.disable_training(), weights_run_id=source_id
+            )
         run = SimpleNamespace(run_id=bytes([self.run_index] * 16), client_index=0, previous_run_id=b"")
         directories = self.state_directory, self.state_directory / "records"
         self.worker = ClientWorker(source.engine, run, source.context, *directories, self.salt, False)

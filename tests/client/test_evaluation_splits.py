@@ -1,9 +1,28 @@
 """`gpsl evaluate` skips the samples that its weights may have learned from, and costs later runs none."""
 
-from msgspec.structs import replace
+import itertools
+import random
+import shutil
 
+import pytest
+from torch.utils.data import Subset
+
+import gpsl
+from gpsl.client.validation.split_store import SPLIT_HISTORIES_DIRECTORY_NAME
 from tests.client.split_clinic import Clinic
 from tests.client.test_sample_identity import NumberedSamples
+from tests.client.test_trained_images import NumberedImages
+from tests.client.test_validation_split import (
+    FIXTURES,
+    KINDS,
+    OVERLAPS,
+    change_rows,
+    create_samples,
+    declare_held_out,
+    describe_inventory_skips,
+    name_rows,
+    split_rows,
+)
 
 
 def build_split(first_validation_number):
@@ -15,12 +34,8 @@ def build_split(first_validation_number):
 
 
 def evaluate_weights(clinic, split, source_index=None):
-    clinic.start_run(has_initial_weights=True)
-    engine, source_id = clinic.worker._engine, b"" if source_index is None else bytes([source_index] * 16)
-    engine.settings, clinic.trained = (
-        replace(engine.settings.disable_training(), weights_run_id=source_id),
-        set(),
-    )
+    clinic.start_run(has_initial_weights=True, is_evaluation=True, source_index=source_index)
+    clinic.trained = set()
     clinic.open_epoch(*split)
     return clinic.run_evaluation()
 
@@ -49,3 +64,107 @@ def test_client_without_training_samples_reports_its_validation_layout_only_for_
     assert clinic.take_inventory().layout is None
     assert evaluate_weights(clinic, ([], validation)) == list(range(100, 120))
     assert clinic.take_inventory().layout == clinic.reply.layout is not None
+
+
+def create_patients(numbers):
+    samples = create_samples(numbers)
+    samples.sample_groups = [f"patient {number % 100}" for number in numbers]
+    return samples
+
+
+SPLITS = OVERLAPS | {
+    "patients": lambda: (create_patients(range(45)), create_patients(range(140, 160))),
+    "parts": lambda: gpsl.split_dataset(create_samples(range(50)) + create_samples(range(50, 99)), 0.3),
+}
+
+
+@pytest.mark.parametrize("name", SPLITS)
+def test_export_gets_the_result_of_its_run_with_and_without_training_data(tmp_path, name):
+    clinic, (training, validation) = Clinic(tmp_path), SPLITS[name]()
+    expected, skips = clinic.run_epoch(training, validation), describe_inventory_skips(clinic)
+    assert expected and evaluate_weights(clinic, (training, validation), 0) == expected
+    assert describe_inventory_skips(clinic) == skips
+    assert evaluate_weights(clinic, ([], validation), 0) == expected
+    for _ in range(2):
+        clinic.replace_host()
+        assert evaluate_weights(clinic, (training, validation), 0) == expected
+
+
+def test_declaration_of_a_fine_tuning_run_does_not_hide_its_sources(tmp_path):
+    clinic, new_training = Clinic(tmp_path), create_samples(range(200, 240))
+    clinic.run_epoch(create_samples(range(40)), create_samples(range(40, 60)))
+    clinic.start_run(has_initial_weights=True)
+    clinic.run_epoch(new_training, declare_held_out(create_samples(range(300, 310))))
+    clinic.start_run()
+    clinic.run_epoch(create_samples(range(60)), None)
+    assert evaluate_weights(clinic, (new_training, create_samples(range(60))), 1) == list(range(40, 60))
+
+
+@pytest.mark.parametrize("has_later_run", [False, True])
+def test_lost_run_counts_in_every_later_evaluation(tmp_path, has_later_run):
+    clinic = Clinic(tmp_path)
+    clinic.run_epoch(*build_split(100))
+    clinic.replace_host()
+    if has_later_run:
+        clinic.start_run()
+        clinic.run_epoch(*build_split(120))
+    for source_index in (0, None, 0):
+        assert evaluate_weights(clinic, build_split(120), source_index) == []
+    assert evaluate_weights(clinic, build_split(100), 0) == list(range(100, 120))
+
+
+def test_pixels_count_only_for_the_lineage(tmp_path):
+    images, clinic = NumberedImages(tmp_path / "images", range(30)), Clinic(tmp_path)
+    copies = declare_held_out(NumberedImages(tmp_path / "copies", range(30), "copy-{}.png"))
+    for run_index, start in enumerate((0, 10, 20)):
+        if run_index:
+            clinic.start_run(has_initial_weights=run_index == 1)
+        clinic.run_epoch(Subset(images, range(start, start + 10)), None)
+    results = [evaluate_weights(clinic, ([], copies), source_index) for source_index in (0, 1, 2, None)]
+    assert results == [list(range(10, 30)), list(range(20, 30)), list(range(20)), []]
+
+
+def test_histories_of_format_1_keep_their_lineage(tmp_path):
+    """0.5.0 wrote them for the first two runs of the test of a fine-tuning run's declaration."""
+    clinic = Clinic(tmp_path)
+    shutil.copytree(
+        FIXTURES / "e987dbab-split-histories", clinic.state_directory / SPLIT_HISTORIES_DIRECTORY_NAME
+    )
+    clinic.run_index = 1
+    clinic.start_run()
+    clinic.run_epoch(create_samples(range(60)), None)
+    for source_index in (0, 1):
+        split = create_samples(range(200, 240)), create_samples(range(60))
+        assert evaluate_weights(clinic, split, source_index) == list(range(40, 60))
+
+
+@pytest.mark.parametrize("kind", KINDS)
+@pytest.mark.parametrize("seed", range(3))
+def test_random_runs_exports_and_state_losses(tmp_path, kind, seed):
+    """No evaluation has a sample of the weights' real batches, and unchanged data gives the run's result."""
+    generator, new_numbers = random.Random(f"{kind} {seed}"), itertools.count(1000)
+    clinic, rows = Clinic(tmp_path), (name_rows(range(40)), name_rows(range(40, 65)))
+    exports, lost_skip_counts = {}, {}
+    for _ in range(4):
+        if exports:
+            source_index = generator.choice([None, *exports])
+            clinic.start_run(has_initial_weights=source_index is not None)
+            clinic.trained = set() if source_index is None else set(exports[source_index][0])
+            rows = tuple(map(list, rows))
+            change_rows(generator, *rows, new_numbers)
+        result = clinic.run_epoch(*split_rows(kind, *rows))
+        exports[clinic.run_index] = set(clinic.trained), rows, result
+        if generator.random() < 0.3:  # The ledger restores only the last run.
+            clinic.replace_host()
+            exports = {clinic.run_index: exports[clinic.run_index]}
+            lost_skip_counts[clinic.run_index] = clinic.skipped_count
+        for _ in range(3):
+            trained, own_rows, expected = exports[source_index := generator.choice(list(exports))]
+            evaluated_rows = generator.choice([own_rows, rows, own_rows[::-1]])
+            training, validation = split_rows(kind, *evaluated_rows)
+            has_training = generator.random() < 0.7
+            result = evaluate_weights(clinic, (training if has_training else [], validation), source_index)
+            assert trained.isdisjoint(result)
+            skip_count = lost_skip_counts.get(source_index)  # Each skip can cost a bucket of the summary.
+            if evaluated_rows is own_rows and (skip_count is None or (has_training and not skip_count)):
+                assert result == expected

@@ -7,6 +7,7 @@ must leave the training data, whatever its keys are before and after. So a listi
 The second rule is waived where the content of each removed sample is known, and is compared instead.
 """
 
+import math
 from collections.abc import Sequence
 from typing import Self
 
@@ -50,18 +51,26 @@ class SplitHistory(msgspec.Struct, frozen=True):
         """Return one generation with everything that `histories` have trained, and what they all admit."""
         if not histories:
             return cls()
-        known = SampleIds.from_keys(np.concatenate([history._admitted["key"] for history in histories]))
-        candidates = SampleIds(*map(np.concatenate, zip(known, listing.validation, strict=True)))
-        masks = [history._find_untrained(candidates, listing.training) for history in histories]
+        keys = listing.validation.keys
+        unlisted = np.setdiff1d(np.concatenate([history._admitted["key"] for history in histories]), keys)
+        masks = [
+            np.append(history._find_admissible(listing), history._find_still_admitted(unlisted, listing))
+            for history in histories
+        ]
         trained = np.concatenate([history._trained for history in histories])
         trained["generation"] = 0
         return cls(
             (-1,),
             _merge_rows(trained),
-            _merge_rows(_build_admitted_rows(candidates.keys[np.all(masks, axis=0)], 0)),
+            _merge_rows(_build_admitted_rows(np.append(keys, unlisted)[np.all(masks, axis=0)], 0)),
             np.unique(np.concatenate([history._trained_groups for history in histories])).tobytes(),
             has_all_pixels=all(history.has_all_pixels for history in histories),
         )
+
+    @property
+    def has_past(self) -> bool:
+        """Whether the first generation is that of `from_earlier_runs` or `from_unknown_past`."""
+        return self.steps[:1] == (-1,)
 
     @property
     def _trained(self) -> Array:
@@ -79,8 +88,7 @@ class SplitHistory(msgspec.Struct, frozen=True):
 
     def add_listing(self, listing: SplitListing, step: int) -> Self:
         generation, keys = len(self.steps), listing.validation.keys
-        is_admitted = self._find_untrained(listing.validation, listing.training) & ~listing.is_overlapping
-        is_admitted &= ~np.isin(listing.validation_groups, self._trained_groups)
+        is_admitted = self._find_admissible(listing) & ~listing.is_overlapping
         return replace(
             self,
             steps=(*self.steps, step),
@@ -109,6 +117,19 @@ class SplitHistory(msgspec.Struct, frozen=True):
 
     def _list_removed(self, training: SampleIds) -> Array:
         return self._trained[~np.isin(self._trained["key"], training.keys)]
+
+    def _find_admissible(self, listing: SplitListing) -> Array:
+        """Return the mask of the validation rows of `listing` that no generation so far has trained on."""
+        is_admissible = self._find_untrained(listing.validation, listing.training)
+        is_admissible &= ~np.isin(listing.validation_groups, self._trained_groups)
+        if len(listing.training.keys) and np.isin(listing.training.keys, self._trained["key"]).all():
+            is_admissible &= ~listing.is_overlapping  # An overlap of indices shows in no key.
+        return is_admissible
+
+    def _find_still_admitted(self, keys: Array, listing: SplitListing) -> Array:
+        """Like `_find_admissible`, for `keys` that `listing` lacks, so that their groups are unknown."""
+        is_untrained = self._find_untrained(SampleIds.from_keys(keys), listing.training)
+        return is_untrained & self.find_admitted(keys, math.inf) if self.encoded_groups else is_untrained
 
     def _find_untrained(self, samples: SampleIds, training: SampleIds) -> Array:
         is_untrained: Array = ~np.isin(samples.keys, self._trained["key"]) & (samples.keys != UNREADABLE_KEY)

@@ -77,7 +77,7 @@ def list_split(
     validation: Dataset[Any] | None,
     previous_kind: KeyKind | None = None,
 ) -> SplitListing:
-    """`previous_kind` is that of the last listing with validation samples. It applies without them."""
+    """`previous_kind` is that of the last listing with validation samples. An empty dataset keeps it."""
     if contains_held_out_dataset(training):
         raise TaskError(
             "load_dataset returns samples of a dataset with is_held_out = True; set that attribute only on "
@@ -102,6 +102,9 @@ def _list_samples(
     reader = None if validation is None else open_reader(source, validation)
     reader = reader if reader and reader.row_count else None
     row_count, kind = (reader.row_count, None) if reader else (0, previous_kind)
+    is_training_empty = not training_reader.row_count
+    if is_training_empty and previous_kind != "declaration":
+        kind = previous_kind
     unknown = SampleIds.from_keys(hash_texts([os.urandom(16)]))
     listing = SplitListing(
         "declaration", training_reader, reader, unknown, SampleIds.from_keys(_NO_KEYS), np.zeros(0, bool)
@@ -111,11 +114,19 @@ def _list_samples(
     has_one_base = kind in BASE_KINDS or (
         len(base) == len(other_base) > max(len(np.unique(rows)) for rows in (base_rows, other_rows))
     )
+    if is_training_empty and not (kind or is_held_out(validation)):
+        has_one_base = len(other_base) > len(np.unique(other_rows))
     if kind == "declaration" or (is_held_out(validation) and not has_one_base):
         return dataclasses.replace(listing, training=list_sample_ids(source, training, False) or unknown)
 
     ids = list_sample_ids(source, validation, has_one_base) if reader else listing.validation
-    if ids and (training_ids := list_sample_ids(source, training, has_one_base)) and kind != "inputs":
+    training_ids = SampleIds.from_keys(_NO_KEYS) if is_training_empty else None
+    is_id_kind = kind not in ("inputs", "base_indices") if is_training_empty else kind != "inputs"
+    if (
+        ids
+        and is_id_kind
+        and (training_ids := training_ids or list_sample_ids(source, training, has_one_base))
+    ):
         is_overlapping = np.isin(ids.keys, training_ids.keys)
         if has_one_base:
             return SplitListing("base_ids", training_reader, reader, training_ids, ids, is_overlapping)

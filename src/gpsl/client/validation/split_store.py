@@ -2,13 +2,14 @@
 
 An inventory adds a generation, and reports its `SplitSummary`. Each later request has the last summary that
 has committed, which selects the history. If no stored history has it, the state is lost or out of date, and
-the history begins anew from that summary. A run from initial weights begins with the histories of all
-earlier runs, unless it names the one that has trained those weights. Format 1 is `_RunFile` in MessagePack.
+the history begins anew from that summary. A run from initial weights begins with the histories of their
+`Lineage`. Format 2 is `_RunFile` in MessagePack. Format 1 lacks its last two fields.
 """
 
 import contextlib
 import hashlib
 import logging
+import math
 from pathlib import Path
 from typing import Any, Literal
 
@@ -22,18 +23,20 @@ from gpsl.client.datasets.row_reader import RowReader
 from gpsl.client.datasets.sample_keys import INPUT_FORMAT, SlowDatasetError, iterate_chunks, list_sample_ids
 from gpsl.client.datasets.sample_search import compute_input_digests
 from gpsl.client.records import read_invalidated_ranges
-from gpsl.client.state_file import StateFile
+from gpsl.client.state_file import StateFile, StateFileError
 from gpsl.client.validation.former_splits import FORMER_SPLITS_DIRECTORY_NAME, FormerSplit, read_former_split
+from gpsl.client.validation.lineage import Lineage, RunOrigin, find_lineage
 from gpsl.client.validation.split_history import SplitHistory
 from gpsl.client.validation.split_listing import (
     ID_KINDS,
+    KeyKind,
     SplitListing,
     get_pass_timeout_s,
     list_split,
     open_reader,
 )
 from gpsl.client.validation.split_summary import SplitSummary
-from gpsl.client.validation.trained_images import TrainedImages
+from gpsl.client.validation.trained_images import TRAINED_IMAGES_DIRECTORY_NAME, TrainedImages
 from gpsl.data.pixel_digests import ImageSize, PixelCollector
 from gpsl.model.loading import convert_task_errors
 from gpsl.protocol.client_messages import SplitContext
@@ -55,7 +58,7 @@ class _Version(msgspec.Struct, frozen=True):
 
 
 class _RunFile(msgspec.Struct, frozen=True):
-    format_version: Literal[1]
+    format_version: Literal[1, 2] = 2
     versions: tuple[_Version, ...] = ()
     """The split's versions with and without the last inventory, which may not commit."""
     epoch: int = 0
@@ -65,6 +68,10 @@ class _RunFile(msgspec.Struct, frozen=True):
     """Of validation images whose pixels were trained on. Summaries omit them, since pixels can be lost."""
     is_evaluation: bool = False
     """Whether the run only validates, so that no weights have learned from its training samples."""
+    source_names: frozenset[str] | None = None
+    """See `RunOrigin`."""
+    ledger_summary: bytes = b""
+    """The run's last committed summary, if a later run has found that no version has it."""
 
 
 class SplitStore:
@@ -93,7 +100,7 @@ class SplitStore:
 
     def list_split(self, training: Dataset[Any]) -> SplitListing:
         """Load the validation dataset too. If it fails, only an evaluation reports that."""
-        kind = next((version.history.kind for version in self._read_file().versions), None)
+        kind = self._find_previous_kind(next(iter(self._read_file().versions), None), training)
         with contextlib.suppress(Exception):
             if self._source.has_validation:
                 return list_split(self._source, training, self._source.load_validation_dataset(), kind)
@@ -102,16 +109,20 @@ class SplitStore:
 
     def record_inventory(self, listing: SplitListing, epoch: int, context: SplitContext) -> bytes:
         """Return the summary for the ledger."""
+        with contextlib.suppress(StateFileError):  # Only a run from initial weights needs that file.
+            self._save_lost_summary(context)
         stored = self._read_file()
         base = self._find_version(context) or self._begin_version(context, listing)
         history = self._add_listing(base, listing, context.step).history
+        is_random, is_evaluation = self._source.is_split_random, self._source.engine.settings.is_evaluation
+        step = 0 if is_evaluation else math.inf
         summary = msgspec.msgpack.encode(
-            SplitSummary.from_history(self._run_id, history, listing, self._salt, stored.copied_keys)
+            SplitSummary.from_history(self._run_id, history, listing, self._salt, stored.copied_keys, step)
         )
         digests = (*base.summary_digests, _hash_summary(summary))
         versions = replace(base, history=history, summary_digests=digests), base
-        is_random, is_evaluation = self._source.is_split_random, self._source.engine.settings.is_evaluation
-        self._write_file(_RunFile(1, versions, epoch, is_random, stored.copied_keys, is_evaluation))
+        sources = self.list_source_runs(context)
+        self._write_file(_RunFile(2, versions, epoch, is_random, stored.copied_keys, is_evaluation, sources))
         if description := describe_skips(summary, self._run_id):
             logger.warning("from epoch %d, this client %s", epoch, description)
         return summary
@@ -134,6 +145,13 @@ class SplitStore:
         if not stored.copied_keys.issuperset(keys):
             self._write_file(replace(stored, copied_keys=stored.copied_keys.union(keys)))
 
+    def list_source_runs(self, context: SplitContext) -> frozenset[str]:
+        """Return the runs that may have trained the initial weights."""
+        if not context.has_initial_weights:
+            return frozenset()
+        source_names = self._read_file().source_names
+        return self._find_lineage().run_names if source_names is None else source_names
+
     def find_history(self, context: SplitContext) -> SplitHistory | None:
         version = self._find_version(context)
         return version.history if version else None
@@ -141,7 +159,7 @@ class SplitStore:
     def build_current_history(self, validation: Dataset[Any], context: SplitContext) -> SplitHistory:
         """Extend the history by the data as it is now, without storing that: no step trains on it."""
         training, stored = self._load_last_training_dataset(), self._find_version(context)
-        listing = list_split(self._source, training, validation, stored.history.kind if stored else None)
+        listing = list_split(self._source, training, validation, self._find_previous_kind(stored, training))
         version = stored or self._begin_version(context, listing)
         step = context.step if stored else -1  # Without a history, the present data counts as trained.
         return self._add_listing(version, listing, step).history
@@ -181,19 +199,63 @@ class SplitStore:
         return min(matches, key=lambda version: version.summary_digests[-1] != digest, default=None)
 
     def _begin_version(self, context: SplitContext, listing: SplitListing) -> _Version:
+        lineage = Lineage()
         if context.has_initial_weights:
-            self.trained_images.inherit_lost_keys()
-        if version := self._restore_version(self._run_name, context, listing):
+            self._save_lost_summary(context)
+            lineage = self._find_lineage()
+        self.trained_images.inherit_lost_keys(lineage.run_names)
+        if version := self._restore_version(self._run_name, context, listing, lineage):
             return version
-        histories, inherits_runs = [], context.has_initial_weights and not listing.is_held_out
-        for name in sorted(self._list_run_names(context)) if inherits_runs else ():
-            version = self._find_version(context, name) or self._restore_version(name, context, listing)
-            if version := version or next(iter(self._read_file(name).versions), None):
+        histories = []
+        for name in () if listing.is_held_out else sorted(lineage.history_names):
+            stored = self._read_file(name)
+            last_context = replace(context, summary=stored.ledger_summary or context.summary)
+            if version := (
+                self._find_version(last_context, name)
+                or self._restore_version(name, last_context, listing, lineage)
+                or next(iter(stored.versions), None)
+            ):
                 histories.append(self._add_past_admissions(name, version, listing))
         return _Version(SplitHistory.from_earlier_runs(histories, listing))
 
+    def _save_lost_summary(self, context: SplitContext) -> None:
+        """Keep that of an earlier run whose history is lost, because this run's summary replaces it."""
+        summary = _decode_summary(context)
+        if summary and summary.run_id != self._run_id:
+            stored = self._read_file(name := summary.run_id.hex())
+            if stored.ledger_summary != context.summary and not self._find_version(context, name):
+                sources = stored.source_names
+                if sources is None:  # A backup may have restored the files of the runs before it.
+                    sources = find_lineage(self._read_origins(), "").run_names - {name}
+                self._open_file(name).write_value(
+                    replace(stored, format_version=2, source_names=sources, ledger_summary=context.summary)
+                )
+
+    def _find_lineage(self) -> Lineage:
+        return find_lineage(self._read_origins(), self._source.engine.settings.weights_run_id.hex())
+
+    def _read_origins(self) -> dict[str, RunOrigin]:
+        directories = (
+            SPLIT_HISTORIES_DIRECTORY_NAME,
+            FORMER_SPLITS_DIRECTORY_NAME,
+            TRAINED_IMAGES_DIRECTORY_NAME,
+        )
+        paths = (path for name in directories for path in (self._state_directory / name).glob("*"))
+        names = {path.name for path in paths if path.name.isalnum()}  # Not the temporary files.
+        return {name: _build_origin(self._read_file(name)) for name in names - {self._run_name}}
+
+    def _find_previous_kind(self, version: _Version | None, training: Any) -> KeyKind | None:
+        """An evaluation without training samples compares by the keys of the runs that had some."""
+        if version and version.history.kind:
+            return version.history.kind
+        if not self._source.engine.settings.is_evaluation or len(training):
+            return None
+        files = map(self._read_file, sorted(self._find_lineage().history_names))
+        kinds = (version.history.kind for file in files for version in file.versions)
+        return next((kind for kind in kinds if kind not in (None, "declaration")), None)
+
     def _restore_version(
-        self, run_name: str, context: SplitContext, listing: SplitListing
+        self, run_name: str, context: SplitContext, listing: SplitListing, lineage: Lineage
     ) -> _Version | None:
         """Begin a run's history from the ledger's summary, or from the file of an earlier release."""
         summary = _decode_summary(context)
@@ -208,7 +270,7 @@ class SplitStore:
             version = _Version(SplitHistory.from_unknown_past(training))
         else:
             return None
-        self._record_lost_images(listing)
+        self._record_lost_images(listing, lineage)
         return version
 
     def _add_listing(self, version: _Version, listing: SplitListing, step: int) -> _Version:
@@ -224,7 +286,7 @@ class SplitStore:
             return version.history
         return version.history.add_past_admissions(keys)
 
-    def _record_lost_images(self, listing: SplitListing) -> None:
+    def _record_lost_images(self, listing: SplitListing, lineage: Lineage) -> None:
         reader = listing.training_reader
         if not (ids := list_sample_ids(self._source, reader.dataset, False)):
             return
@@ -234,7 +296,7 @@ class SplitStore:
             keys = ids.keys
             if listing.kind in ID_KINDS:  # A wrong labels file may list validation images, and never commit.
                 keys = keys[~np.isin(listing.training.keys, listing.validation.keys)]
-            self.trained_images.add_lost_keys(keys.tolist())
+            self.trained_images.add_lost_keys(keys.tolist(), lineage.run_names)
             if listing.validation_reader:
                 self._decode_lost_images(reader)
 
@@ -264,23 +326,11 @@ class SplitStore:
         epoch = self._source.engine.last_loaded_epoch
         return self.load_training_dataset(self._read_file().epoch if epoch is None else epoch)
 
-    def _list_run_names(self, context: SplitContext) -> set[str]:
-        """Return the runs that may have trained the initial weights."""
-        source_name = self._source.engine.settings.weights_run_id.hex()
-        if source_name and self._read_file(source_name).versions:
-            return {source_name}
-        directories = SPLIT_HISTORIES_DIRECTORY_NAME, FORMER_SPLITS_DIRECTORY_NAME
-        paths = (path for name in directories for path in (self._state_directory / name).glob("*"))
-        summary = _decode_summary(context)
-        names = {path.name for path in paths if path.name.isalnum()}  # Not the temporary files.
-        names = (names | {summary.run_id.hex()} if summary else names) - {self._run_name}
-        return {name for name in names if not self._read_file(name).is_evaluation}
-
     def _read_former_split(self, run_name: str) -> FormerSplit | None:
         return read_former_split(self._state_directory, run_name, self._is_synced)
 
     def _read_file(self, run_name: str = "") -> _RunFile:
-        return self._open_file(run_name or self._run_name).read_value() or _RunFile(1)
+        return self._open_file(run_name or self._run_name).read_value() or _RunFile()
 
     def _write_file(self, value: _RunFile) -> None:
         self._open_file(self._run_name).write_value(value)
@@ -288,6 +338,17 @@ class SplitStore:
     def _open_file(self, run_name: str) -> StateFile[_RunFile]:
         path = self._state_directory / SPLIT_HISTORIES_DIRECTORY_NAME / run_name
         return StateFile(path, _RunFile, self._is_synced)
+
+
+def _build_origin(stored: _RunFile) -> RunOrigin:
+    version = next(iter(stored.versions), None)
+    if version is None or version.lost_summary or stored.ledger_summary:
+        has_inherited = False
+    else:  # Format 1 does not tell random weights from a declaration on a `Subset`.
+        is_undeclared = stored.source_names is None and version.history.kind != "declaration"
+        has_inherited = version.history.has_past or is_undeclared
+    has_history = bool(version or stored.ledger_summary)
+    return RunOrigin(stored.is_evaluation, has_history, stored.source_names, has_inherited)
 
 
 def _decode_summary(context: SplitContext) -> SplitSummary | None:

@@ -8,7 +8,6 @@ A reissued bundle has another key, so a second set has large buckets, and one sa
 """
 
 import hashlib
-import math
 import os
 from collections.abc import Collection
 from typing import Self
@@ -45,10 +44,11 @@ class SplitSummary(SummaryHeader, frozen=True):
         listing: SplitListing,
         salt: bytes,
         omitted_keys: Collection[int],
+        step: float,
     ) -> Self:
-        """`listing` is the last generation of `history`."""
+        """`listing` is the last generation of `history`. `step` is the last that the run may validate."""
         keys, training = listing.validation.keys, listing.training
-        is_admitted = history.find_admitted(keys, math.inf)
+        is_admitted = history.find_admitted(keys, step)
         skipped_count = int(np.count_nonzero(~is_admitted & (keys != UNREADABLE_KEY)))
         main_cause = listing.overlap_cause if 2 * listing.is_overlapping.sum() >= skipped_count else "history"
         admitted_keys = np.setdiff1d(keys[is_admitted], np.fromiter(omitted_keys, np.uint64))

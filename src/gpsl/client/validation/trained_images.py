@@ -65,15 +65,17 @@ class TrainedImages:
             _Record(1, 0, _UPLOAD_STEP + epoch, digests, uploaded_ranks=(epoch, start_rank, stop_rank))
         )
 
-    def add_lost_keys(self, keys: Iterable[int]) -> None:
-        known_keys = (record.lost_keys for record in _read_records(self._path))
+    def add_lost_keys(self, keys: Iterable[int], source_names: Iterable[str]) -> None:
+        """Add those of `keys` that none of the runs `source_names` has restored."""
+        known_keys = [record.lost_keys for record in _read_records(self._path)]
+        known_keys += [record.restored_keys for record in self._read_other_records(source_names)]
         if added_keys := frozenset(keys).difference(*known_keys):
             self._append_record(_Record(1, 0, -1, {}, lost_keys=added_keys))
             self.lost_keys |= added_keys
 
-    def inherit_lost_keys(self) -> None:
-        """Add the keys that another run has lost, and that no run has restored."""
-        self.add_lost_keys(_find_lost_keys(self._read_other_records()))
+    def inherit_lost_keys(self, source_names: Iterable[str]) -> None:
+        """Add the keys that one of these runs has lost, and that none of them has restored."""
+        self.add_lost_keys(_find_lost_keys(self._read_other_records(source_names)), ())
 
     def add_restored_images(self, digests: dict[int, ImageSize], keys: Iterable[int]) -> None:
         """If any of `keys` is lost, store their `digests` as trained before the first step."""
@@ -102,11 +104,12 @@ class TrainedImages:
         self._first_steps = None
 
     def read_images(
-        self, step: int, includes_other_runs: bool, has_used_rank: Callable[[int, int, int], bool]
+        self, step: int, source_names: Iterable[str], has_used_rank: Callable[[int, int, int], bool]
     ) -> dict[int, ImageSize]:
         """Return the digests of the windows that began before `step`, and of some uploaded chunks.
 
-        `has_used_rank` selects those by their epoch, start rank and stop rank.
+        `has_used_rank` selects those by their epoch, start rank and stop rank. All digests of the runs
+        `source_names` are included.
         """
         invalidated_ranges = self._read_invalidated_ranges() if self._path.exists() else ()
         records = [
@@ -115,12 +118,11 @@ class TrainedImages:
             if (record.completed_steps < step and not record.is_withdrawn(invalidated_ranges))
             or (record.uploaded_ranks and has_used_rank(*record.uploaded_ranks))
         ]
-        records += self._read_other_records() if includes_other_runs else ()
+        records += self._read_other_records(source_names)
         return {digest: size for record in records for digest, size in record.digests.items()}
 
-    def _read_other_records(self) -> list[_Record]:
-        paths = (path for path in self._path.parent.glob("[0-9a-f]*") if path != self._path)
-        return [record for path in paths for record in _read_records(path)]
+    def _read_other_records(self, run_names: Iterable[str]) -> list[_Record]:
+        return [record for name in run_names for record in _read_records(self._path.with_name(name))]
 
     def _open_file(self) -> dict[int, int]:
         """Write the file again without a torn record, which would hide those after it."""

@@ -64,7 +64,7 @@ class ValidationFilter:
     @functools.cached_property
     def trained_images(self) -> dict[int, ImageSize]:
         return self._store.trained_images.read_images(
-            self.step, self._context.has_initial_weights, self._has_used_rank
+            self.step, self._store.list_source_runs(self._context), self._has_used_rank
         )
 
     @functools.cached_property
