@@ -105,3 +105,11 @@ def test_lost_run_makes_the_use_unknown(tmp_path):
     shutil.rmtree(previous)
     text = format_lookup(find_sample_uses("99", tmp_path, directory.parent))
     assert f"{previous} was not searched" in text and "use is unknown" in text
+
+
+def test_withdrawal_before_the_next_report_does_not_deny_a_use(tmp_path):
+    allocation, indices = upload_epoch(worker := start_uploader(tmp_path, dataset := ChangingSamples()))
+    dataset.errors[indices[TRAINED_RANK]] = FileNotFoundError()
+    upload_ranks(worker, allocation, range(8, 16))
+    text = format_lookup(look_up_index(tmp_path, indices[TRAINED_RANK]))
+    assert "a later step may have used it before its row was withdrawn" in text

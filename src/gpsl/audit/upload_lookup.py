@@ -34,12 +34,14 @@ class SampleUpload(msgspec.Struct, frozen=True):
     """If `state` is "trained", a step up to this one has used it."""
     is_recorded: bool = True
     """False if only the leader's reports show the use, because the client's record is lost."""
+    is_unreadable: bool = False
+    """Whether the last upload had no row for it. A step may have used an earlier upload."""
 
     def __str__(self) -> str:
         outcomes = {
             "trained": f"was used in one of steps {self.after_step + 1} to {self.by_step}",
             "untrained": f"was not used up to step {self.after_step}, the last reported to this client; "
-            "a later step may have used it",
+            f"a later step may have used it{' before its row was withdrawn' * self.is_unreadable}",
             "withdrawn": "was withdrawn or dropped before its step",
             "unknown": "its use is unknown, because the client's progress records do not show it",
         }
@@ -50,7 +52,7 @@ class SampleUpload(msgspec.Struct, frozen=True):
 def find_uploads(run_directory: Path, find_index: FindIndex, has_all_reports: bool) -> Iterator[SampleUpload]:
     """Without `has_all_reports`, the progress files are damaged, so they can only prove a use."""
     run_id, reports = run_directory.name, read_progress_records(run_directory)
-    readabilities: dict[tuple[int, bytes], set[bool]] = {}
+    readabilities: dict[tuple[int, bytes], list[bool]] = {}
     """By epoch and list digest, whether the sample was readable at each of its uploads."""
     last_digests = {}
     for _, records in read_upload_records(run_directory):
@@ -59,18 +61,19 @@ def find_uploads(run_directory: Path, find_index: FindIndex, has_all_reports: bo
             index, _ = find_index(run_id, record.epoch, record.list_digest)
             for row in np.flatnonzero(np.frombuffer(record.indices, INDEX_DTYPE) == index).tolist():
                 key = record.epoch, record.list_digest
-                readabilities.setdefault(key, set()).add(row not in record.unreadable_rows)
+                readabilities.setdefault(key, []).append(row not in record.unreadable_rows)
     parts = (part for report in reports for part in (report.passed_positions, *report.replaced_positions))
     allocations = {(part.allocation.epoch, part.allocation.digest): part.allocation for part in parts if part}
     for epoch, digest in sorted(readabilities.keys() | allocations.keys()):
         index, is_dataset_index = find_index(run_id, epoch, digest)
-        uploads = readabilities.get((epoch, digest), set())
+        uploads = readabilities.get((epoch, digest), [])
         if index is None or not (uploads or index < allocations[epoch, digest].sample_count):
             continue
         history = _SampleProgress(reports, epoch, digest, index, last_digests.get(epoch, digest))
-        upload = history.find_outcome(
-            SampleUpload(run_id, epoch, is_dataset_index, "unknown", is_recorded=bool(uploads)), uploads
+        upload = SampleUpload(
+            run_id, epoch, is_dataset_index, "unknown", 0, None, bool(uploads), uploads[-1:] == [False]
         )
+        upload = history.find_outcome(upload, set(uploads))
         if upload.state != "trained" and not has_all_reports:
             upload = msgspec.structs.replace(upload, state="unknown", after_step=0)
         if upload.state == "trained" or True in uploads:
