@@ -15,7 +15,7 @@ from gpsl.storage.blobs import find_blob, get_blob_path, list_blobs, load_blob
 from gpsl.storage.files import StorageError
 from gpsl.storage.packs import get_pack_path, list_packs, read_packed_blob
 from tests.simulations.consensus import planted_bugs
-from tests.simulations.consensus.cluster import SMALL_LIMITS
+from tests.simulations.consensus.cluster import SMALL_LIMITS, locate_record
 from tests.simulations.consensus.scenario import Scenario
 
 UNPACKED_LIMITS = replace(SMALL_LIMITS, pack_count=0)
@@ -129,6 +129,31 @@ def test_a_single_replica_refuses_to_start_without_its_committed_data(damaged_fi
         cluster.restart(0)
 
 
+@pytest.mark.parametrize("damage", ["record", "truncation", "blob"])
+@pytest.mark.parametrize("first_count", [1, 3], ids=["single from the start", "single after a change"])
+def test_a_single_replica_never_takes_a_delivered_entry_for_a_torn_write(damage, first_count):
+    cluster = Scenario(first_count)
+    node = cluster.nodes[0]
+    cluster.request_change([node.address])
+    cluster.wait_until(lambda: len(cluster.replicas.addresses) == 1)
+    cluster.run_for(3)
+    cluster.get_replica(0).log.write_checkpoint = lambda: None
+    (digest,) = cluster.propose(0, b"entry", [b"state"])
+    assert cluster.scheduler.run_until(lambda: cluster.get_payloads(0), interval=0.0001)
+    node.kill(loses_power=True)
+    path, start, _ = locate_record(node.file_system, len(cluster.checker.committed_entries))
+    if damage == "record":
+        node.corrupt_file(path, -1)
+    elif damage == "truncation":
+        node.file_system.truncate(path, start)
+    else:
+        node.corrupt_file(find_blob_path(node, digest), -1)
+    snapshot = node.file_system.take_snapshot()
+    with pytest.raises(StorageError, match=r"is corrupt.*backup"):
+        node.start()
+    assert node.file_system.read(path) == snapshot["log"][path.removeprefix("log/")].content
+
+
 def test_a_leader_with_a_full_disk_reports_it_and_steps_down():
     cluster = Scenario(3)
     cluster.nodes[0].file_system.is_full = True
@@ -229,6 +254,7 @@ def test_a_released_blob_is_kept_until_a_checkpoint_covers_the_release(limits, m
         cluster.nodes[0].file_system.is_full = True
         cluster.run_for(limits.pack_lifetime + 3)
         cluster.nodes[0].kill()
+        cluster.nodes[0].file_system.delete("commit")  # It would cover the release too.
         cluster.nodes[0].file_system.is_full = False
         cluster.wait_for_payloads([b"0", b"release"])
 

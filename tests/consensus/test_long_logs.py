@@ -7,6 +7,7 @@ import pytest
 from gpsl.consensus.interface import ReportHealth
 from gpsl.consensus.messages import Append
 from gpsl.storage.blobs import get_blob_path, load_blob
+from gpsl.storage.files import StorageError
 from tests.simulations.consensus.cluster import SMALL_LIMITS
 from tests.simulations.consensus.scenario import Scenario
 
@@ -53,8 +54,37 @@ def test_restart_reads_the_newest_large_blobs_and_then_each_other_one_once(monke
     monkeypatch.setattr(file_system, "read", record_read)
     cluster.restart(1)
     assert read_paths == paths[-2:]
-    cluster.run_for(len(paths) * LIMITS.blob_verification_interval)
+    cluster.run_for((len(paths) - 2.5) * LIMITS.blob_verification_interval)  # Until the second cycle.
     assert sorted(read_paths) == sorted(paths)
+
+
+def test_a_single_replica_verifies_every_blob_before_it_starts():
+    cluster = Scenario(1, limits=LIMITS)
+    path = get_blob_path(commit_blobs(cluster)[0])
+    cluster.nodes[0].corrupt_file(path)
+    with pytest.raises(StorageError, match=f"{path} is corrupt.*backup"):
+        cluster.restart(0)
+
+
+@pytest.mark.parametrize("stage_bytes", [100, 1000], ids=["large", "small"])
+def test_each_blob_is_verified_again_and_again(stage_bytes):
+    cluster = Scenario(3, limits=replace(LIMITS, stage_bytes=stage_bytes))
+    digests = commit_blobs(cluster)
+    cluster.check_disks()
+    for node in [*cluster.nodes, *cluster.nodes]:
+        for digest in digests:
+            node.corrupt_file(get_blob_path(digest))
+        cluster.run_for((len(digests) + 1) * LIMITS.blob_verification_interval)
+        assert [load_blob(node.file_system, digest) for digest in digests] == CONTENTS
+
+
+def test_the_verification_of_a_large_blob_delays_the_next_one(monkeypatch):
+    cluster = Scenario(1, limits=replace(LIMITS, blob_verification_bytes=100))
+    commit_blobs(cluster)
+    evicted_paths = []
+    monkeypatch.setattr(cluster.nodes[0].file_system, "evict_pages", evicted_paths.append)
+    cluster.run_for(12 * LIMITS.blob_verification_interval)
+    assert len(evicted_paths) == len(set(evicted_paths)) == 4
 
 
 @pytest.mark.parametrize("replica_count", [1, 3])
@@ -62,7 +92,8 @@ def test_corrupt_old_blob_is_found_in_the_background(replica_count):
     cluster = Scenario(replica_count, limits=LIMITS)
     digest, node = commit_blobs(cluster)[0], cluster.nodes[-1]
     node.corrupt_file(get_blob_path(digest))
-    cluster.restart(node.replica_id)
+    if replica_count > 1:
+        cluster.restart(node.replica_id)
     cluster.wait_for_convergence()
     assert node.has_corruption()
     cluster.run_for(len(CONTENTS) * LIMITS.blob_verification_interval)

@@ -104,6 +104,40 @@ def test_a_power_loss_at_each_operation_of_a_pack_deletion_loses_no_blob():
     assert "blobs/pack-0" in interrupted_paths
 
 
+@pytest.mark.parametrize("seed", range(12))
+def test_no_file_keeps_the_bytes_of_a_released_blob(seed):
+    """Also while further commits reuse the packs, and while other blobs of the same pack stay."""
+    cluster, random = Scenario(3), Random(seed)
+    contents, release_times = {}, {}
+    for number in range(40):
+        released_digests = [digest for digest in contents if digest not in release_times]
+        released_digests = [digest for digest in released_digests if random.random() < 0.25]
+        added_contents = [random.randbytes(random.choice([16, 400])) for _ in range(random.randint(1, 3))]
+        digests = cluster.commit(b"%d" % number, added_contents, released_digests)
+        contents |= zip(digests, added_contents, strict=True)
+        release_times |= dict.fromkeys(released_digests, cluster.scheduler.now)
+        if random.random() < 0.05:
+            cluster.restart(2)
+        cluster.run_for(random.choice([0.1, 2, 12]))
+        min_time = cluster.scheduler.now - 3 * SMALL_LIMITS.pack_lifetime
+        erased_contents = [contents[digest] for digest, time in release_times.items() if time < min_time]
+        for node in cluster.nodes:
+            for name, file in node.file_system.directories["blobs"].items():
+                assert not any(content[-8:] in file.content for content in erased_contents), name
+    cluster.check_disks()
+
+
+def test_a_pack_that_cannot_be_erased_is_deleted():
+    cluster = Scenario(1)
+    released_digest, digest = cluster.commit(b"entry", [b"released", b"kept"])
+    cluster.check_disks()
+    file_system = cluster.nodes[0].file_system
+    file_system.add_bad_sector("blobs/pack-0", -1)
+    cluster.commit(b"release", [], [released_digest])
+    cluster.run_for(5)
+    assert (list_packs(file_system), load_blob(file_system, digest)) == ([], b"kept")
+
+
 def test_a_full_disk_only_postpones_a_pack_expiry():
     cluster = Scenario(1)
     (digest,) = cluster.commit(b"entry", [b"state"])

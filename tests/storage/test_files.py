@@ -79,8 +79,10 @@ def test_a_packed_blob_is_verified_and_is_found_while_it_moves_to_its_own_file(t
     file_system, path = LocalFileSystem(tmp_path), tmp_path / get_pack_path(3)
     first, second = (hashlib.sha256(content).digest() for content in (b"first", b"second"))
     with pytest.raises(BlobError, match="another SHA-256 digest"):
-        store_packed_blobs(file_system, 3, {first: [b"other"]}, is_new=True)
-    store_packed_blobs(file_system, 3, {first: [b"fir", memoryview(b"st")], second: [b"second"]}, is_new=True)
+        store_packed_blobs(file_system, 3, {first: [b"other"]}, previous_bytes=None)
+    store_packed_blobs(
+        file_system, 3, {first: [b"fir", memoryview(b"st")], second: [b"second"]}, previous_bytes=None
+    )
     assert [read_blob(tmp_path, digest) for digest in (first, second)] == [b"first", b"second"]
     path.write_bytes(path.read_bytes()[:-1])
     with pytest.raises(BlobError, match=f"{second.hex()} in blobs/pack-3 is corrupt"):
@@ -88,7 +90,7 @@ def test_a_packed_blob_is_verified_and_is_found_while_it_moves_to_its_own_file(t
 
     def move_blob_and_list_pack(*_):
         store_blob(file_system, first, [b"first"])
-        store_packed_blobs(file_system, 3, {second: [b"second"]}, is_new=False)
+        store_packed_blobs(file_system, 3, {second: [b"second"]}, previous_bytes=0)
         return [path.name]
 
     with monkeypatch.context() as context:

@@ -52,7 +52,9 @@ class Limits:
     scrub_interval: float = 25.0
     """Election timeouts between the verifications of consecutive batches of old log records."""
     blob_verification_interval: float = 10.0
-    """Election timeouts between the verifications of the blobs that the start has not read."""
+    """Election timeouts between the verifications of consecutive blobs."""
+    blob_verification_bytes: int = 64 * 2**20
+    """Each multiple of this in a blob's size delays the next verification by one more interval."""
     max_unapplied_entries: int = 4096
     """An application that lags further behind the commit index is replaying the log, and is not ready."""
 

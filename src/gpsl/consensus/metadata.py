@@ -54,12 +54,31 @@ class IncarnationVector(msgspec.Struct, frozen=True):
     incarnations: dict[int, Incarnation] = {}
 
 
-Metadata = TypeVar("Metadata", Vote, LogSummary, IncarnationVector)
+class CommitMarker(msgspec.Struct, frozen=True):
+    """The last entry that `replica_id` has committed alone. See `commit_recorder`."""
+
+    file_name: ClassVar[str] = "commit"
+    replica_id: int | None = None
+    index: int = 0
+
+
+Metadata = TypeVar("Metadata", Vote, LogSummary, IncarnationVector, CommitMarker)
 
 
 def store_metadata(file_system: FileSystem, value: Metadata) -> None:
-    payload = bytes([METADATA_VERSION]) + msgspec.msgpack.encode(value)
-    replace_file(file_system, value.file_name, encode_record(payload))
+    replace_file(file_system, value.file_name, _encode_metadata(value))
+
+
+def overwrite_metadata(file_system: FileSystem, value: Metadata) -> None:
+    """Like `store_metadata` with one sync, for a file that is durable already and fits into one sector."""
+    try:
+        file_system.write_durably(value.file_name, 0, [_encode_metadata(value)])
+    except OSError:  # A bad sector would fail every retry.
+        store_metadata(file_system, value)
+
+
+def _encode_metadata(value: Metadata) -> bytes:
+    return encode_record(bytes([METADATA_VERSION]) + msgspec.msgpack.encode(value))
 
 
 def read_metadata(file_system: FileSystem, metadata_type: type[Metadata]) -> tuple[Metadata, int]:

@@ -9,6 +9,7 @@ from functools import partial
 from random import Random
 
 from gpsl.consensus.blobs.transfer import BlobReceiver, Outbox
+from gpsl.consensus.commit_recorder import CommitRecorder
 from gpsl.consensus.disk_queue import DiskQueue
 from gpsl.consensus.environment import Application, Clock, Limits, Network, PeriodicTimer
 from gpsl.consensus.interface import (
@@ -92,6 +93,8 @@ class Replica:
         self._receiver = BlobReceiver(network, self.log, self.clock)
         self._repair_server = RepairServer(file_system, disk, network, limits)
         self._content_check = ContentCheck(self.log, state.payload_checksums, file_system, disk)
+        recorded_index = max(state.checkpoint_index, state.marker_index)
+        self._commit_recorder = CommitRecorder(replica_id, recorded_index, file_system, disk)
         store_vote = partial(store_metadata, file_system)
         self.raft = Raft(
             replica_id,
@@ -384,6 +387,9 @@ class Replica:
     def _deliver_entries(self) -> None:
         self._commit_applied_entries()
         index, stable_index = self._delivered_index, self.log.stable_index
+        if self.committed_replicas.voter_ids == (self.raft.replica_id,):
+            self._commit_recorder.record_index(stable_index)
+            stable_index = self._commit_recorder.durable_index
         while index is not None and index < stable_index and self._application.can_send_output():
             if (entries := self.log.poll_batch(index + 1, stable_index)) is None:
                 return

@@ -20,6 +20,9 @@ _BLOB_NAME = re.compile("[0-9a-f]{64}")
 class BlobError(StorageError):
     """A blob is missing, or its content does not match its digest."""
 
+    digest: bytes | None = None
+    """Set by `load_blob`."""
+
 
 class MissingBlobError(BlobError):
     """The disk works, and does not have the blob."""
@@ -57,6 +60,13 @@ def load_blob_from(file_system: FileSystem, digest: bytes, pack_number: int | No
     return content
 
 
+def load_uncached_blob(file_system: FileSystem, digest: bytes, pack_number: int | None) -> bytes:
+    """Like `load_blob_from`. The page cache would hide damage on the disk, and each read keeps it filled."""
+    with contextlib.suppress(OSError):  # The read reports it.
+        file_system.evict_pages(get_blob_path(digest) if pack_number is None else get_pack_path(pack_number))
+    return load_blob_from(file_system, digest, pack_number)
+
+
 def find_blob(file_system: FileSystem, digest: bytes) -> tuple[int | None, bytes]:
     """Return the pack number of a valid copy, or None for the blob's own file, and the content."""
     errors = []
@@ -89,7 +99,11 @@ def verify_blob(file_system: FileSystem, digest: bytes) -> tuple[int | None, int
 
 
 def load_blob(file_system: FileSystem, digest: bytes) -> bytes:
-    return find_blob(file_system, digest)[1]
+    try:
+        return find_blob(file_system, digest)[1]
+    except BlobError as error:
+        error.digest = digest
+        raise
 
 
 def store_blob(file_system: FileSystem, digest: bytes, chunks: Sequence[Buffer]) -> None:
@@ -111,11 +125,14 @@ def store_blob(file_system: FileSystem, digest: bytes, chunks: Sequence[Buffer])
 
 
 def store_packed_blobs(
-    file_system: FileSystem, pack_number: int, blobs: Mapping[bytes, Sequence[Buffer]], is_new: bool
-) -> None:
+    file_system: FileSystem,
+    pack_number: int,
+    blobs: Mapping[bytes, Sequence[Buffer]],
+    previous_bytes: int | None,
+) -> int:
     for digest, chunks in blobs.items():
         _verify_chunks(digest, chunks)
-    write_pack(file_system, pack_number, blobs, is_new)
+    return write_pack(file_system, pack_number, blobs, previous_bytes)
 
 
 def _verify_chunks(digest: bytes, chunks: Sequence[Buffer]) -> None:

@@ -55,6 +55,9 @@ class FileSystem(Protocol):
     def sync(self, path: str) -> None:
         """Make a file's content, or the names in a directory, durable."""
 
+    def evict_pages(self, path: str) -> None:
+        """Make the next read of a synced file come from the disk."""
+
 
 class LocalFileSystem:
     sector_bytes = 4096
@@ -103,6 +106,10 @@ class LocalFileSystem:
             os.fsync(descriptor)
         finally:
             os.close(descriptor)
+
+    def evict_pages(self, path: str) -> None:
+        with open(self._prefix + path, "rb", buffering=0) as file:
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
     def _write_chunks(self, path: str, offset: int, chunks: Sequence[Buffer], flags: int) -> None:
         descriptor = os.open(self._prefix + path, os.O_WRONLY | os.O_CREAT | flags, self._file_mode)

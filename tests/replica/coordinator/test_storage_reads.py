@@ -12,7 +12,7 @@ from gpsl.protocol import operator_messages as api
 from gpsl.replica.coordinator.core import Coordinator
 from gpsl.replica.gateway.blob_transfers import BlobTransfers
 from gpsl.replica.messages.gateway_messages import FromOperator, ReplyToOperator
-from gpsl.storage.blobs import get_blob_path
+from gpsl.storage.blobs import get_blob_path, read_blob
 
 DIGEST = bytes(32)
 
@@ -24,6 +24,16 @@ def test_failed_ledger_read_is_reported_to_the_consensus_process():
     coordinator.handle_gateway_events(0, [FromOperator(5, "operator", api.ReadLedger(9))])
     environment.send_to_consensus.assert_called_with(VerifyEntry(7))
     environment.send_to_gateway.assert_called_once_with(0, ReplyToOperator(5, api.Failed(str(error))))
+
+
+def test_leader_reports_the_blob_that_it_cannot_read(tmp_path):
+    (tmp_path / get_blob_path(DIGEST)).parent.mkdir()
+    environment = Mock(gateway_count=1, get_time=lambda: 0.0)
+    leadership = Coordinator(0, ClusterState(), [], environment).leadership
+    leadership.run_leader, leadership.proposer = Mock(), Mock()
+    leadership.proposer.proposed.run.weights_digests = []
+    leadership.call_run_leader(lambda _: read_blob(tmp_path, DIGEST))
+    environment.send_to_consensus.assert_called_with(VerifyBlob(DIGEST))
 
 
 def test_replica_with_another_history_serves_no_ledger():

@@ -30,9 +30,9 @@ from gpsl.consensus.recovery.startup import Startup
 from gpsl.consensus.recovery.stored_state import StoredState, load_stored_state
 from gpsl.consensus.replica import Replica
 from gpsl.consensus.replica_set import ReplicaAddress, ReplicaSet
-from gpsl.storage.blobs import BLOB_DIRECTORY, list_blobs, load_blob
+from gpsl.storage.blobs import BLOB_DIRECTORY, list_blobs, load_blob, load_uncached_blob
 from gpsl.storage.files import StorageError
-from gpsl.storage.packs import list_packs, read_packed_blob
+from gpsl.storage.packs import erase_packed_blobs, list_packs, read_packed_blob
 from gpsl.storage.records import RECORD_HEADER, iterate_records
 from tests.simulations.consensus.checker import HistoryChecker, LivenessViolation, SafetyViolation
 from tests.simulations.consensus.file_system import SimulatedCrash, SimulatedFileSystem
@@ -57,6 +57,13 @@ def locate_record(file_system, index):
     segment = find_segment(list_segments(file_system), index)
     records = _locate_records(file_system.read(get_segment_path(segment)), segment)
     return next((get_segment_path(segment), start, end) for i, start, end in records if i == index)
+
+
+def is_background_job(job):
+    return isinstance(job, partial) and (
+        job.func in (erase_packed_blobs, load_uncached_blob)
+        or any(isinstance(argument, IncarnationVector) for argument in job.args)
+    )
 
 
 class Process:
@@ -175,8 +182,8 @@ class Process:
 
     def submit(self, job, on_done):
         random, draw_delay = self.random, self.node.draw_disk_delay
-        if any(isinstance(argument, IncarnationVector) for argument in getattr(job, "args", ())):
-            random = self._cluster.incarnation_random
+        if is_background_job(job):
+            random = self._cluster.background_random
             draw_delay = partial(random.uniform, 0, self.node.max_disk_delay)
         on_done = partial(self.consensus.call, on_done)
         self.schedule(draw_delay(), self._run_job, job, on_done, random, draw_delay)
@@ -372,8 +379,8 @@ class Node:
 class Cluster:
     def __init__(self, seed, replica_count, build_application, limits=SMALL_LIMITS, is_tracing=False):
         self.random = Random(seed)
-        self.incarnation_random = Random(f"incarnations {seed}")
-        """For the writes of that file, so that they do not shift the faults of the tests' fixed seeds."""
+        self.background_random = Random(f"incarnations {seed}")
+        """For background jobs, so that they do not shift the faults of the tests' fixed seeds."""
         self.scheduler = Scheduler()
         addresses = [ReplicaAddress(f"host-{index}") for index in range(replica_count)]
         self.checker = HistoryChecker(ReplicaSet.from_addresses(addresses))

@@ -132,7 +132,7 @@ class SimulatedFileSystem:
         self.write(path, offset, chunks)
         self.sync(path)
         directory, _, name = path.rpartition("/")
-        if name.startswith("pack-"):  # A pack's old bytes are unused after it is overwritten.
+        if name.startswith("pack-") and offset == 0:  # A pack's old bytes are unused after it is overwritten.
             self.directories[directory][name].is_corrupt = False
 
     def truncate(self, path, size):
@@ -159,6 +159,9 @@ class SimulatedFileSystem:
         else:
             file = self._get_file(path)
             file.synced_content = file.content
+
+    def evict_pages(self, path):
+        """Every read sees the disk's damage."""
 
     def _read_range(self, path, start, end):
         file = self._get_file(path)

@@ -42,7 +42,7 @@ def skip_blob_directory_fsync(monkeypatch):
 
 def skip_pack_directory_fsync(monkeypatch):
     write_pack = blobs.write_pack
-    monkeypatch.setattr(blobs, "write_pack", lambda *arguments: write_pack(*arguments[:-1], is_new=False))
+    monkeypatch.setattr(blobs, "write_pack", lambda *arguments: write_pack(*arguments[:-1], previous_bytes=0))
 
 
 def reuse_packs_after_restart(monkeypatch):

@@ -12,7 +12,8 @@ from gpsl.storage.packs import MAX_PACK_BLOBS
 @dataclass
 class UnwrittenPack:
     number: int
-    is_new: bool
+    previous_bytes: int | None
+    """See `write_pack`."""
     blobs: dict[bytes, Sequence[Buffer]] = field(default_factory=dict)
     byte_count: int = 0
 
@@ -25,6 +26,10 @@ class PackPool:
         self._former_locations: dict[bytes, int] = {}
         """The pack from which each blob moved to its own file. It may be overwritten, but is not deleted:
         a backup of an idle replica that listed the directory before the move has no other copy."""
+        self.content_sizes: dict[int, int] = {}
+        """For each pack that this process has written, the offset from which it has only zeros."""
+        self._unerased_numbers = set(state.pack_numbers)
+        """The packs that may have bytes of a removed blob."""
         self.unwritten_packs: list[UnwrittenPack] = []
         # For each pack file, the garbage collections since it was written.
         self._ages = dict.fromkeys(state.pack_numbers, 0)
@@ -43,9 +48,10 @@ class PackPool:
             number = next((n for n in range(self._limits.pack_count) if n not in used_numbers), None)
             if number is None:
                 return False
-            self.unwritten_packs.append(UnwrittenPack(number, is_new=number not in self._ages))
+            self.unwritten_packs.append(UnwrittenPack(number, self.content_sizes.pop(number, None)))
             self._ages[number] = 0
-            self._former_locations = {blob: n for blob, n in self._former_locations.items() if n != number}
+            self._unerased_numbers.discard(number)
+            self.forget_moved_blobs(number)
         pack = self.unwritten_packs[-1]
         pack.blobs[digest] = chunks
         pack.byte_count += size
@@ -59,7 +65,22 @@ class PackPool:
 
     def remove_blob(self, digest: bytes) -> int | None:
         """Return the number of the pack that has a copy, if any."""
-        return self.locations.pop(digest, self._former_locations.pop(digest, None))
+        former_number, number = self._former_locations.pop(digest, None), self.locations.pop(digest, None)
+        self._unerased_numbers.update(n for n in (former_number, number) if n is not None)
+        return former_number if number is None else number
+
+    def forget_moved_blobs(self, number: int) -> None:
+        self._former_locations = {blob: n for blob, n in self._former_locations.items() if n != number}
+
+    def take_erasures(self) -> dict[int, set[bytes]]:
+        """Return each expired pack that stays and has bytes of a removed blob, with the blobs to keep."""
+        numbers = [
+            number
+            for number in sorted(self._unerased_numbers - self._get_used_numbers())
+            if self._ages[number] > self._limits.pack_lifetime
+        ]
+        self._unerased_numbers.difference_update(numbers)
+        return {number: {b for b, n in self._former_locations.items() if n == number} for number in numbers}
 
     def reserve_pack(self, digest: bytes) -> None:
         """Call this after a failed read of the blob."""
@@ -83,6 +104,8 @@ class PackPool:
         )
         for number in unused_numbers:
             del self._ages[number]
+            self.content_sizes.pop(number, None)
+            self._unerased_numbers.discard(number)
         digests = [digest for digest, number in self.locations.items() if number in expired_numbers]
         return digests, unused_numbers
 

@@ -4,7 +4,7 @@ A blob is needed while a committed entry references it or an entry after the sta
 deleted only when a durable checkpoint covers its release, so a restart never expects a deleted blob.
 
 Small blobs are written together to a pack. Most are released within a few commits; the others move to their
-own files when the pack expires.
+own files when the pack expires. The released blobs of a pack that stays are overwritten with zeros.
 
 A failed read deletes nothing. The blob is requested from the peers, and the local copy is kept and read again
 until it is valid, has a durable replacement or is released.
@@ -26,20 +26,21 @@ from gpsl.storage.blobs import (
     UnreadableBlobError,
     delete_blobs,
     load_blob_from,
+    load_uncached_blob,
     store_blob,
     store_packed_blobs,
     verify_blob,
 )
 from gpsl.storage.files import Buffer, FileSystem
-from gpsl.storage.packs import get_pack_path
+from gpsl.storage.packs import erase_packed_blobs, get_pack_path
 from gpsl.storage.staged_blob import StagedBlob
 
 logger = logging.getLogger(__name__)
 
 
-def _store_pack(file_system: FileSystem, pack: UnwrittenPack) -> None:
-    is_new, pack.is_new = pack.is_new, True  # A failed write deletes the file.
-    store_packed_blobs(file_system, pack.number, pack.blobs, is_new)
+def _store_pack(file_system: FileSystem, pack: UnwrittenPack) -> int:
+    previous_bytes, pack.previous_bytes = pack.previous_bytes, None  # A failed write deletes the file.
+    return store_packed_blobs(file_system, pack.number, pack.blobs, previous_bytes)
 
 
 class BlobStore:
@@ -50,6 +51,8 @@ class BlobStore:
         self._unstable_counts: Counter[bytes] = Counter()
         self._durable_sizes = state.blob_sizes
         self._unverified_blobs = state.unverified_blobs
+        self._verification_bytes = limits.blob_verification_bytes
+        self._verification_delay = 0
         self._packs = PackPool(state, limits)
         self._stage_bytes = limits.stage_bytes
         self._staged_numbers = itertools.count()
@@ -84,10 +87,25 @@ class BlobStore:
                 self._disk.submit(digest, partial(verify_blob, self._file_system, digest), on_done, on_done)
 
     def verify_next_blob(self) -> None:
-        """Read the newest blob that the start has skipped, unless another read is pending."""
-        while self._unverified_blobs and not self._pending_reads:
-            if self._is_needed(digest := self._unverified_blobs.pop()):
-                self.read_blob(digest, lambda _: None)
+        """Verify the referenced blobs cyclically, newest first, to repair corruption while copies exist.
+
+        The first cycle has those that the start has skipped.
+        """
+        if self._verification_delay:
+            self._verification_delay -= 1
+            return
+        self._unverified_blobs = [
+            digest for digest in self._unverified_blobs if digest in self.reference_counts
+        ] or list(self.reference_counts)
+        while self._unverified_blobs:
+            digest = self._unverified_blobs.pop()
+            if digest in self._durable_sizes and digest not in self._pending_reads:
+                self._verification_delay = self._durable_sizes[digest] // self._verification_bytes
+                job = partial(
+                    load_uncached_blob, self._file_system, digest, self._packs.locations.get(digest)
+                )
+                self._submit_read(digest, job, lambda _: None)
+                return
 
     def stage_chunks(self, chunks: Sequence[Buffer], staged: StagedBlob | None) -> StagedBlob:
         """Start to hash and write the beginning of a blob, or the chunks appended since the last call."""
@@ -135,7 +153,7 @@ class BlobStore:
     def write_packs(self) -> None:
         for pack in self._packs.unwritten_packs:
             job = partial(_store_pack, self._file_system, pack)
-            self._disk.submit(get_pack_path(pack.number), job, partial(self._finish_writes, pack.blobs))
+            self._disk.submit(get_pack_path(pack.number), job, partial(self._finish_pack, pack))
         self._packs.unwritten_packs.clear()
 
     def read_blob(self, digest: bytes, on_done: Callable[[Sequence[Buffer] | None], None]) -> None:
@@ -198,6 +216,9 @@ class BlobStore:
                 self._unpack_blob(digest)
         for path in map(get_pack_path, pack_numbers):
             self._disk.submit(path, partial(self._file_system.delete, path))
+        for number, kept_digests in self._packs.take_erasures().items():
+            job = partial(erase_packed_blobs, self._file_system, number, kept_digests)
+            self._disk.submit(get_pack_path(number), job, partial(self._finish_erasure, number))
 
     def _start_hash(self, chunks: Sequence[Buffer], staged: StagedBlob | None) -> StagedBlob:
         staged = staged or StagedBlob(self._file_system, next(self._staged_numbers), chunks)
@@ -267,6 +288,14 @@ class BlobStore:
 
     def _mark_garbage(self, digest: bytes, index: int) -> None:
         self._garbage[digest] = max(index, self._garbage.pop(digest, 0))
+
+    def _finish_pack(self, pack: UnwrittenPack, byte_count: int) -> None:
+        self._packs.content_sizes[pack.number] = byte_count
+        self._finish_writes(pack.blobs, None)
+
+    def _finish_erasure(self, pack_number: int, is_erased: bool) -> None:
+        if not is_erased:
+            self._packs.forget_moved_blobs(pack_number)  # The next expiry deletes the pack.
 
     def _finish_writes(self, digests: Iterable[bytes], _: None) -> None:
         for digest in digests:

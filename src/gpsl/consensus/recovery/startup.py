@@ -30,7 +30,7 @@ from gpsl.consensus.interface import (
 )
 from gpsl.consensus.log_segments import LogWriter
 from gpsl.consensus.messages import Heartbeat, PeerMessage, RepairReply, RepairRequest, TermMessage
-from gpsl.consensus.metadata import UnreadableMetadataError
+from gpsl.consensus.metadata import CommitMarker, UnreadableMetadataError
 from gpsl.consensus.recovery.poll import DIVERGENCE_PROBLEM, UNREACHABLE_TIMEOUT
 from gpsl.consensus.recovery.repair import RepairServer
 from gpsl.consensus.recovery.stored_state import LogGap, StoredState, load_stored_state
@@ -133,7 +133,7 @@ class Startup:
         if (gap := self._gap) is not None and (reason := self._find_reason_to_discard(gap)):
             logger.warning("discarding the log from record %d on: %s", gap.first_index, reason)
             self._gap = None
-            self._load_after(partial(LogWriter(self._file_system).truncate, gap.first_index))
+            self._load_after(partial(_discard_records, self._file_system, gap, self._is_overridden()))
         elif self._metadata_error and self._can_rebuild_metadata():
             logger.warning("%s; rebuilding it", self._metadata_error)
             self._load_after(partial(self._file_system.delete, self._metadata_error.file_name))
@@ -176,16 +176,19 @@ class Startup:
         gap.replicas = select_latest_set(self._committed_replicas, gap.replicas)
         self._network.set_replicas(self._committed_replicas, gap.replicas)
 
+    def _is_overridden(self) -> bool:
+        return OverrideRecovery in self._messages
+
     def _has_waited(self) -> bool:
         return self._clock.now > self._gap_time + UNREACHABLE_TIMEOUT
 
     def _can_rebuild_metadata(self) -> bool:
         peer_ids = self._committed_replicas.get_polled_ids() - {self._replica_id}
         are_peers_loaded = self._has_leader or (bool(peer_ids) and self._loaded_ids >= peer_ids)
-        return self._has_waited() and (are_peers_loaded or OverrideRecovery in self._messages)
+        return self._has_waited() and (are_peers_loaded or self._is_overridden())
 
     def _find_reason_to_discard(self, gap: LogGap) -> str | None:
-        if OverrideRecovery in self._messages and self._has_waited():
+        if self._is_overridden() and self._has_waited():
             return "the operator overrides recovery"
         if gap.commit_index > gap.last_index:
             return None
@@ -227,6 +230,13 @@ class Startup:
             f"{self._gap.error}: {cause}, or run `gpsl coordinator override-recovery --replica "
             f"{self._replica_id}`, which discards the log from there on and can lose committed entries"
         )
+
+
+def _discard_records(file_system: FileSystem, gap: LogGap, is_overridden: bool) -> None:
+    if is_overridden:
+        file_system.delete(CommitMarker.file_name)
+        file_system.sync("")
+    LogWriter(file_system).truncate(gap.first_index)
 
 
 def _build_request(gap: LogGap) -> RepairRequest:

@@ -1,7 +1,7 @@
 """Reads and verifies a replica's directory at start.
 
-With peers, which can repair old records later, the time is independent of the log's length.
-Older large blobs are not read. The running replica verifies them in the background, and so does every reader.
+With other voters, which can repair old records later, the time is independent of the log's length, and older
+large blobs are not read. The running replica verifies them in the background, and so does every reader.
 """
 
 import contextlib
@@ -27,7 +27,14 @@ from gpsl.consensus.log_segments import (
     scan_records,
 )
 from gpsl.consensus.messages import PayloadChecksums
-from gpsl.consensus.metadata import IncarnationVector, LogSummary, Vote, load_metadata, read_metadata
+from gpsl.consensus.metadata import (
+    CommitMarker,
+    IncarnationVector,
+    LogSummary,
+    Vote,
+    load_metadata,
+    read_metadata,
+)
 from gpsl.consensus.replica_set import ReplicaSet, select_latest_set
 from gpsl.storage.blobs import (
     BLOB_DIRECTORY,
@@ -54,8 +61,10 @@ class StoredState:
     vote: Vote
     incarnations: IncarnationVector
     checkpoint_index: int
+    marker_index: int
+    """That of this replica's `CommitMarker`."""
     committed: LogSummary
-    """The stored checkpoint, advanced to the highest commit index in the log's records."""
+    """The stored checkpoint, advanced to the highest commit index in the log's records and the marker."""
     committed_replicas: ReplicaSet
     """The bundle's set, unless `committed` has a later one."""
     uncommitted_entries: list[Entry]
@@ -91,7 +100,7 @@ class LogGap:
     later_terms: list[TermId]
     """The terms of the intact records behind the gap, in order. Without any, the last term before it."""
     commit_index: int
-    """The highest one in those records."""
+    """The highest one in those records and the `CommitMarker`."""
     committed_replicas: ReplicaSet
     replicas: ReplicaSet
     """The last set in any intact record."""
@@ -120,8 +129,10 @@ def load_stored_state(
     file_system.sync("")
     committed = load_metadata(file_system, LogSummary)
     checkpoint_index = committed.index
+    marker = load_metadata(file_system, CommitMarker)
+    marker_index = marker.index if marker.replica_id == replica_id else 0  # The directory may be a copy.
     records = scan_records(file_system, checkpoint_index + 1)  # One pass: a second read may differ.
-    entries, first_error = _replay_log(records, committed)
+    entries, first_error = _replay_log(records, committed, marker_index)
     committed_replicas = select_latest_set(bundle_replicas, committed.replicas)
     next_index = committed.index + len(entries) + 1
     replicas = select_latest_set(committed_replicas, *(entry.replicas for entry in entries))
@@ -133,10 +144,13 @@ def load_stored_state(
     if first_error is not None:
         # Without a later term, the unreadable end of the log has the same entries as a peer's copy of it.
         last_index = MAX_INDEX if vote.term <= term_id[0] else next_index - 1
-        gap = LogGap(first_error, next_index, last_index, [term_id], 0, committed_replicas, replicas)
+        gap = LogGap(
+            first_error, next_index, last_index, [term_id], marker_index, committed_replicas, replicas
+        )
         gap = _find_gap(gap, records, vote)
     has_peers = (gap.replicas if gap else replicas).addresses.keys() != {replica_id}
-    corruption = _verify_old_records(file_system, checkpoint_index, replicas.voter_ids != (replica_id,))
+    has_copies = replicas.voter_ids != (replica_id,)
+    corruption = _verify_old_records(file_system, checkpoint_index, has_copies)
     if corruption is not None and not has_peers:
         if corruption.read_error:
             raise OSError(errno.EIO, str(corruption))
@@ -146,6 +160,8 @@ def load_stored_state(
             return gap
         if gap.commit_index >= next_index:
             raise StorageError(f"{gap.error}; {BACKUP_ADVICE}")
+    if marker_index >= next_index:
+        raise StorageError(f"{locate_corruption(file_system, next_index)}; {BACKUP_ADVICE}")
     log_writer = LogWriter(file_system)
     if path := log_writer.truncate(next_index):
         logger.warning(
@@ -154,7 +170,7 @@ def load_stored_state(
 
     added_blobs = [digest for entry in entries for digest in entry.added_blobs]
     committed_blobs = (digest for digest in committed.reference_counts if digest not in added_blobs)
-    sizes = _measure_old_large_blobs(file_system, committed_blobs, limits.stage_bytes)
+    sizes = _measure_old_large_blobs(file_system, committed_blobs, limits.stage_bytes) if has_copies else {}
     unverified_blobs = list(sizes)
     locations: dict[bytes, int] = {}
     blob_errors: dict[bytes, BlobError] = {}
@@ -188,6 +204,7 @@ def load_stored_state(
         vote,
         incarnations,
         checkpoint_index,
+        marker_index,
         committed,
         committed_replicas,
         entries,
@@ -208,7 +225,9 @@ def read_recoverable_entries(file_system: FileSystem) -> Iterator[Entry]:
 
     Raise `StorageError` if one of them is damaged, or if a later term may have replaced one.
     """
-    commit_index = read_metadata(file_system, LogSummary)[0].index
+    commit_index = max(
+        read_metadata(file_system, LogSummary)[0].index, read_metadata(file_system, CommitMarker)[0].index
+    )
     last_entry = Entry(0, 0, b"")
     for record in scan_records(file_system, 1):
         if isinstance(record, CorruptLogError):
@@ -290,7 +309,7 @@ def _find_gap(
 
 
 def _replay_log(
-    records: Iterator[tuple[Entry, int] | CorruptLogError], committed: LogSummary
+    records: Iterator[tuple[Entry, int] | CorruptLogError], committed: LogSummary, marker_index: int
 ) -> tuple[list[Entry], CorruptLogError | None]:
     """Advance `committed` over the entries known to be committed. Return the rest, up to an error."""
     entries: deque[Entry] = deque()
@@ -298,7 +317,7 @@ def _replay_log(
         if isinstance(record, CorruptLogError):
             return list(entries), record
         entries.append(record[0])
-        while committed.index < record[1]:
+        while committed.index < max(record[1], min(marker_index, record[0].index)):
             entry = entries.popleft()
             committed.index, committed.replicas = entry.index, entry.replicas or committed.replicas
             apply_references(committed.reference_counts, entry)

@@ -107,7 +107,8 @@ class Leadership:
         logger.error("%s; retrying in %.0f s", error, READ_RETRY_INTERVAL_S)
         evaluated_digest = leader.evaluation.checkpoint.state_digest if leader.evaluation else None
         digests = [run.initial_weights_digest, run.state_digest, evaluated_digest, *run.weights_digests]
-        for digest in dict.fromkeys(filter(None, digests)):
+        # An error that the trainer has reported has no digest.
+        for digest in [error.digest] if error.digest else dict.fromkeys(filter(None, digests)):
             self._environment.send_to_consensus(consensus.VerifyBlob(digest))
         self._read_retry_time = self._environment.get_time() + READ_RETRY_INTERVAL_S
         self.end_run_leadership()
