@@ -145,3 +145,12 @@ def test_stale_description_is_refused_or_gets_the_operators_revocations(tmp_path
         run_gpsl(*describe, "--state-dir", state_directory)
         deployment.run_operator(*reissue, tmp_path / "current")
         assert read_client_identities(tmp_path / "current").keys() == {"North", "Late"}
+
+        # The new bundles carry the revocations through a restore.
+        deployment.terminate_nodes(0)
+        shutil.rmtree(state_directory)
+        stale_directory.rename(state_directory)
+        deployment.bundles = tmp_path / "current"
+        deployment.start_replica(0)
+        deployment.wait_for_leader()
+        wait_until(lambda: deployment.get_clients()["South"]["state"] == "revoked")

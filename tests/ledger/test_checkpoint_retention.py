@@ -1,5 +1,6 @@
 """Replays a stored ledger of 19 steps under other checkpoint settings."""
 
+import random
 from collections import Counter
 from pathlib import Path
 
@@ -8,7 +9,10 @@ from msgspec.structs import replace
 
 from gpsl.audit.ledger_file import read_ledger
 from gpsl.ledger import commands
+from gpsl.ledger.best_checkpoints import BestCheckpoints
+from gpsl.ledger.replica_files import ReplicaFiles
 from gpsl.ledger.state import ClusterState, summarize_run
+from gpsl.ledger.transitions.checkpoints import expire_checkpoints, record_evaluation
 
 LEDGER_PATH = Path(__file__).parents[1] / "compatibility" / "263f9ca" / "output" / "ledger"
 
@@ -38,3 +42,36 @@ def test_only_the_newest_checkpoints_and_the_last_state_keep_their_blobs(interva
     assert run.checkpoints == complete_run.checkpoints[-kept_count:]
     state_digests = [checkpoint.state_digest for checkpoint in summarize_run(run).checkpoints]
     assert reference_counts == Counter([*state_digests, *run.weights_digests])
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_best_checkpoint_of_every_metric_is_kept(seed):
+    """Each result arrives some checkpoints late. A partial one counts only if all are partial."""
+    generator, (run, _) = random.Random(seed), replay_ledger(keep_checkpoints=1)
+    run.checkpoints, run.best_checkpoints, evaluated_step, results = [], BestCheckpoints(), 0, []
+    for step in range(1, 40):
+        run.checkpoints.append(replace(run.latest_checkpoint, step=step))
+        expire_checkpoints(run, evaluated_step)
+        if evaluated_step and generator.random() < 0.5:
+            metrics = {name: generator.random() for name in ("loss", "auroc_mean", "f1")}
+            is_partial = generator.random() < seed / 29
+            results.append(
+                commands.RecordEvaluation(evaluated_step, 8, metrics, [], [], is_partial=is_partial)
+            )
+            record_evaluation(run, results[-1])
+            evaluated_step = 0
+        evaluated_step = evaluated_step or step
+    expire_checkpoints(run, 0)
+    candidates = [result for result in results if not result.is_partial] or results
+    goals = ("loss", min), ("auroc_mean", max), ("f1", min), ("f1", max)
+    best_steps = {select(candidates, key=lambda result: result.metrics[name]).step for name, select in goals}
+    assert {checkpoint.step for checkpoint in run.checkpoints} == best_steps | {39}
+
+
+def test_rebuild_of_the_state_deletes_only_chain_files(tmp_path):
+    files = ReplicaFiles(tmp_path)
+    files.chains_directory.mkdir()
+    for path in (files.get_chain_path(bytes(16)), files.chains_directory / "notes.txt"):
+        path.touch()
+    files.load_state()
+    assert [path.name for path in files.chains_directory.iterdir()] == ["notes.txt"]

@@ -133,7 +133,7 @@ async def fetch_state(
 
 def _find_best_step(operator: "Operator", run_prefix: str, metric: str) -> tuple[str, int]:
     """Return the run's id and the step of its best state. Of equal ones, the earliest kept one is best."""
-    from gpsl.ledger.metric_goal import MetricGoal, is_separated_by_skips
+    from gpsl.ledger.metric_goal import MetricGoal
     from gpsl.ledger.ranking import Ranking
     from gpsl.protocol import operator_messages as api
 
@@ -156,7 +156,7 @@ def _find_best_step(operator: "Operator", run_prefix: str, metric: str) -> tuple
 
     ranking, first_index = Ranking(), 0
     for index, candidate in enumerate(candidates):  # Early stopping starts a new ranking at the same results.
-        if ranking.records and is_separated_by_skips(candidate, ranking.records[-1]):
+        if ranking.is_incomparable(candidate):
             ranking, first_index = Ranking(), index
         ranking.add_evaluation(candidate, goal)
     if first_index:

@@ -80,11 +80,16 @@ def run_reissue(
                 raise
             if all(isinstance(status, str) for status in run_event_loop(operator.get_statuses()).values()):
                 raise  # The bundle's set of replicas may be obsolete.
-            roster = Roster(template.clients, [])
+            roster = Roster(template.clients, [], read_revocations(require_bundle()))
         template = replace(template, replicas=operator.replicas)
     if replica is not None:
         issue_replica_bundle(
-            require_bundle(), replica, template.get_replicas(), roster.initial_clients, output_dir
+            require_bundle(),
+            replica,
+            template.get_replicas(),
+            roster.initial_clients,
+            output_dir,
+            roster.revocations,
         )
         print_lines(
             f"Wrote the bundle of replica {replica} to {output_dir}.",
@@ -92,7 +97,9 @@ def run_reissue(
             "`gpsl replicas change`, and add it again in a second change.",
         )
         return
-    invalid_names = reissue_cluster(output_dir, template, roster.initial_clients, roster.current_clients)
+    invalid_names = reissue_cluster(
+        output_dir, template, roster.initial_clients, roster.current_clients, roster.revocations
+    )
     print_lines(
         f"Wrote a new CA and the bundles of {len(template.get_replicas().addresses)} replicas, "
         f"{len(roster.current_clients) - len(invalid_names)} clients and the operator to {output_dir}.",

@@ -13,6 +13,7 @@ from typing import Self
 import msgspec
 
 from gpsl.consensus.replica_set import ReplicaAddress, ReplicaSet, select_latest_set
+from gpsl.deployment import revocation_file
 from gpsl.deployment.bundle import (
     BUNDLE_FILE_NAME,
     BUNDLE_FORMAT_VERSION,
@@ -24,6 +25,8 @@ from gpsl.deployment.bundle import (
 from gpsl.deployment.certificates import CertificateAuthority, choose_client_expiry, generate_serial
 from gpsl.deployment.client_names import is_valid_client_name, validate_client_name, validate_client_names
 from gpsl.errors import ConfigurationError
+from gpsl.ledger.commands import Revocation
+from gpsl.protocol.signed_revocations import MAX_SIGNED_REVOCATIONS, RevocationSigner
 from gpsl.settings import RunSettings
 from gpsl.storage.files import (
     LocalFileSystem,
@@ -69,6 +72,7 @@ def reissue_cluster(
     template: BundleFile,
     initial_clients: Sequence[ClientRegistration],
     current_clients: Sequence[ClientRegistration],
+    revocations: Sequence[Revocation] = (),
 ) -> list[str]:
     """Like `provision_cluster`, for the existing cluster of `template`. Return the names that got no bundle.
 
@@ -77,7 +81,9 @@ def reissue_cluster(
     """
     clients = [client for client in current_clients if is_valid_client_name(client.name)]
     writer = _BundleWriter.from_template(CertificateAuthority.generate(), template)
-    replace(writer, client_expiry=choose_client_expiry()).write_cluster(output_dir, initial_clients, clients)
+    replace(writer, client_expiry=choose_client_expiry()).write_cluster(
+        output_dir, initial_clients, clients, revocations
+    )
     return [client.name for client in current_clients if not is_valid_client_name(client.name)]
 
 
@@ -96,6 +102,7 @@ def issue_replica_bundle(
     replicas: ReplicaSet,
     initial_clients: Sequence[ClientRegistration],
     output_dir: Path,
+    revocations: Sequence[Revocation] = (),
 ) -> None:
     """Write a replica's bundle with a new key to `output_dir`, which must be new or empty."""
     writer = _load_writer(operator_dir)
@@ -104,6 +111,7 @@ def issue_replica_bundle(
         raise ConfigurationError(f"--replica {replica}: the replicas are {writer.replicas.describe_voters()}")
     with _stage_directory(output_dir) as staging_dir:
         writer.write_bundle(staging_dir, "replica", str(replica), initial_clients)
+        _write_revocations(staging_dir, revocations, staging_dir)
 
 
 def issue_changed_bundles(
@@ -117,11 +125,13 @@ def issue_changed_bundles(
     Each directory is named after the replica's position in the target, which may differ from its id.
     """
     writer = _load_writer(operator_dir)
+    revocations = revocation_file.read_revocations(operator_dir)
     with _stage_directory(output_dir) as staging_dir:
         writer = replace(writer, replicas=commit_change())
         for index, replica_id in enumerate(writer.replicas.target_ids):
             directory = _create_private_directory(staging_dir / str(index))
             writer.write_bundle(directory, "replica", str(replica_id), initial_clients)
+            _write_revocations(directory, revocations, directory)
     return writer.replicas
 
 
@@ -177,7 +187,11 @@ class _BundleWriter:
         )
 
     def write_cluster(
-        self, output_dir: Path, roster: Sequence[ClientRegistration], clients: Sequence[ClientRegistration]
+        self,
+        output_dir: Path,
+        roster: Sequence[ClientRegistration],
+        clients: Sequence[ClientRegistration],
+        revocations: Sequence[Revocation] = (),
     ) -> None:
         """Write a bundle for each of `clients`, each replica and the operator. Replicas receive `roster`."""
         with _stage_directory(output_dir) as staging_dir:
@@ -191,6 +205,9 @@ class _BundleWriter:
             operator_dir = _create_private_directory(staging_dir / "operator")
             self.write_bundle(operator_dir, "operator", "operator", roster)
             _write_private_file(operator_dir / CA_KEY_FILE_NAME, self.authority.key_pem)
+            for replica_dir in sorted(replicas_dir.iterdir()):
+                _write_revocations(replica_dir, revocations, replica_dir)
+            _write_revocations(operator_dir, revocations, replica_dir)
 
     def write_bundle(
         self,
@@ -218,6 +235,14 @@ class _BundleWriter:
         _write_private_file(credentials.certificate_path, issued.certificate_pem)
         _write_private_file(credentials.key_path, issued.key_pem)
         _write_private_file(directory / BUNDLE_FILE_NAME, _encode_bundle_file(contents))
+
+
+def _write_revocations(directory: Path, revocations: Sequence[Revocation], replica_dir: Path) -> None:
+    """Sign them with the new key in `replica_dir`, so that they outlive a restore before its first start."""
+    if revocations:
+        signer = RevocationSigner(Credentials.from_directory(replica_dir))
+        signed = signer.sign_revocations(tuple(revocations[-MAX_SIGNED_REVOCATIONS:]))
+        _write_private_file(directory / revocation_file.FILE_NAME, revocation_file.encode_lists([signed]))
 
 
 @contextmanager

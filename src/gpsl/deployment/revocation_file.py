@@ -56,12 +56,16 @@ class RevocationFile:
         self.lists = lists
         try:
             with lock_directory(self._path.parent) if self._is_shared else contextlib.nullcontext():
-                write_file_atomically(self._path, msgspec.json.encode(_Contents(1, lists)))
+                write_file_atomically(self._path, encode_lists(lists))
         except (OSError, StorageError) as error:
             self._report_error(
                 f"cannot write {self._path} ({error}), so after a restore of all replicas only "
                 "other hosts can supply the revocations"
             )
+
+
+def encode_lists(lists: list[SignedRevocations]) -> bytes:
+    return msgspec.json.encode(_Contents(1, lists))
 
 
 def read_revocations(directory: Path) -> list[Revocation]:

@@ -8,7 +8,13 @@ import msgspec
 from msgspec.structs import replace
 
 from gpsl.ledger.commands import RecordEvaluation
-from gpsl.ledger.metric_goal import LOSS, MetricGoal, has_same_samples, hash_sample_counts
+from gpsl.ledger.metric_goal import (
+    LOSS,
+    MetricGoal,
+    has_same_samples,
+    hash_sample_counts,
+    is_separated_by_skips,
+)
 
 
 class Ranking(msgspec.Struct):
@@ -18,6 +24,10 @@ class Ranking(msgspec.Struct):
     """The steps of `records` when its last one, which is the best now, was added."""
     other_scores: dict[str, float] = {}
     """The best score on each other set of samples, by `hash_sample_counts`."""
+
+    def is_incomparable(self, evaluation: RecordEvaluation) -> bool:
+        """Return whether skipped samples separate `evaluation` from the best. A new ranking starts."""
+        return bool(self.records) and is_separated_by_skips(evaluation, self.records[-1])
 
     def add_evaluation(self, evaluation: RecordEvaluation, goal: MetricGoal) -> bool:
         """Return whether `evaluation`, which must have a score, is the new best one."""

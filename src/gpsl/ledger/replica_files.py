@@ -83,7 +83,7 @@ class ReplicaFiles:
             logger.warning(
                 "rebuilding the state from the log, because %s is unusable: %s", self._snapshot_path, error
             )
-        for path in self.chains_directory.iterdir():
+        for path in self.chains_directory.glob(32 * "[0-9a-f]"):
             path.unlink()
         return ClusterState()
 

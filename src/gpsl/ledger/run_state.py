@@ -8,6 +8,7 @@ import msgspec
 import numpy as np
 
 from gpsl.ledger import commands
+from gpsl.ledger.best_checkpoints import BestCheckpoints
 from gpsl.ledger.early_stopping import EarlyStopping
 from gpsl.ledger.epoch import Epoch
 from gpsl.ledger.epoch_loss import EpochLoss
@@ -77,6 +78,8 @@ class RunState(msgspec.Struct):
     mean_loss: float | None = None
     build: commands.Build | None = None
     """The last recorded one."""
+    predecessor_build: commands.Build | None = None
+    """That of the abandoned run that this one replaces. It applies until a build is recorded."""
     activities: dict[int, commands.ClientActivity] = {}
     timers: commands.RecordTimers = msgspec.field(default_factory=commands.RecordTimers)
     max_sample_counts: dict[int, int] = msgspec.field(default_factory=dict, name="holdings")
@@ -93,6 +96,8 @@ class RunState(msgspec.Struct):
     learning_rate_factor: float = 1.0
     rate_change: RateChange | None = None
     early_stopping: EarlyStopping | None = None
+    best_checkpoints: BestCheckpoints = msgspec.field(default_factory=BestCheckpoints)
+    """Empty without `keep_checkpoints`."""
     evaluation: commands.RecordEvaluation | None = None
     samples_digest: bytes = b""
     """That of the last evaluation, even if a continuation has discarded `evaluation`."""

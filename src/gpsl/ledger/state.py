@@ -178,7 +178,7 @@ class ClusterState(msgspec.Struct):
             )
         )
         run.predecessor, run.max_sample_counts = predecessor.run, dict(predecessor.max_sample_counts)
-        run.learning_rate_factor = predecessor.learning_rate_factor
+        run.learning_rate_factor, run.predecessor_build = predecessor.learning_rate_factor, predecessor.build
         for inherited_command in predecessor.membership:
             apply_run_command(run, inherited_command, b"")
         return Effects()

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from gpsl.ledger import commands
 from gpsl.protocol import operator_messages as api
+from gpsl.replica.coordinator.abandonment import plan_successor
 from gpsl.replica.coordinator.task_preparation import HANDOVER_TIMEOUT_S
 from gpsl.replica.messages import trainer_messages as trainer
 from gpsl.settings import RunSettings
@@ -127,3 +128,18 @@ def test_task_that_fails_to_load_keeps_the_final_evaluation_until_a_stop(has_eva
     request = api.StartRun(b"second", RunSettings())
     assert "cannot load" in str(replica.send_request(request))
     assert [replica.send_request(r) for r in (api.StopRun(), request)] == [api.Done()] * 2
+
+
+@pytest.mark.parametrize("task_digest", ["old", "edited"])
+def test_successor_of_an_abandoned_run_trains_only_its_code(task_digest):
+    replica = build_paused_replica(SOURCE)
+    proposer = replica.coordinator.leadership.proposer
+    for run in (replica.state.run, proposer.proposed.run):
+        run.initialization = Mock(pipeline=Mock(may_abandon_run=True))
+    proposer.propose(plan_successor(proposer.proposed.run, "the trial failed"))
+    prepared = replica.coordinator.task.prepared
+    replica.commit_proposals()
+    replica.send_trainer_reply(replace(prepared, run_id=replica.state.run.run_id, task_digest=task_digest))
+    assert replica.state.run.predecessor
+    assert ("does not train" in replica.coordinator.get_status().problem) == (task_digest == "edited")
+    assert (replica.coordinator.leadership.run_leader is None) == (task_digest == "edited")

@@ -180,20 +180,28 @@ def test_end_of_the_training_hours_discards_windows_and_times_out_nobody():
     assert 44 < gap_s < 50 and election_count == 0
 
 
-def test_checkpoint_that_is_deleted_before_its_evaluation_begins_costs_no_election(monkeypatch):
-    handle_request, delayed_requests, is_deleted = HashTrainer.handle_request, [], False
+DELAYED_REQUEST_COUNT = 60
+
+
+def test_checkpoint_outlasts_its_delayed_evaluation_and_costs_no_election(monkeypatch):
+    """`keep_checkpoints = 1` would delete it at the next checkpoint, although it may turn out the best."""
+    handle_request, delayed_requests, is_readable = HashTrainer.handle_request, [], None
+    later_request_count = 0
 
     def delay_first_evaluation(trainer, request):
-        nonlocal is_deleted
+        nonlocal is_readable, later_request_count
         if isinstance(request, BeginEvaluation) and not delayed_requests:
             delayed_requests.append(request)
             return
         handle_request(trainer, request)
-        if delayed_requests and not is_deleted:
+        if delayed_requests and is_readable is None:
+            later_request_count += 1
             try:
                 trainer._read_blob(delayed_requests[0].state_digest)
             except BlobError:
-                is_deleted = True
+                is_readable = False
+            if is_readable is False or later_request_count == DELAYED_REQUEST_COUNT:
+                is_readable = is_readable is None
                 handle_request(trainer, delayed_requests[0])
 
     monkeypatch.setattr(HashTrainer, "handle_request", delay_first_evaluation)
@@ -202,7 +210,7 @@ def test_checkpoint_that_is_deleted_before_its_evaluation_begins_costs_no_electi
     )
     scenario = replace(SCENARIO, runs=[RunSettings(training)], has_validation=True)
     _, election_count = run_with_fault(lambda *_: None, scenario=scenario)
-    assert is_deleted and election_count == 0
+    assert is_readable and election_count == 0
 
 
 def test_unconfirmed_read_of_a_deposed_leader_is_detected(monkeypatch):

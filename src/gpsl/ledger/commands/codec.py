@@ -58,7 +58,7 @@ from gpsl.ledger.commands.windows import (
     UnsealWindows,
 )
 
-LEDGER_FORMAT_VERSION = 6
+LEDGER_FORMAT_VERSION = 7
 """Older versions lack commands, and fields whose defaults have their meaning."""
 Command = (
     RecordRequest

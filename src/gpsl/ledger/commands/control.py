@@ -3,6 +3,7 @@
 import msgspec
 
 from gpsl.ledger.commands.base import BaseCommand, RequestedCommand
+from gpsl.ledger.commands.build import Build
 from gpsl.ledger.commands.membership import (
     AcceptInputs,
     AcceptLoss,
@@ -31,6 +32,8 @@ class Predecessor(msgspec.Struct, frozen=True):
     membership: "tuple[DepartClients, AcceptLoss, AcceptInputs]"
     """The first commands of the new run."""
     learning_rate_factor: float
+    build: Build | None = None
+    """None before format 7."""
 
 
 class StartRun(BaseCommand, frozen=True, tag="StartRun"):

@@ -25,6 +25,9 @@ class CommitWindow(BaseCommand, frozen=True, tag="CommitWindow"):
     """`compute_row_checksum` of the rows as the row store returned them. None if it did not supply them."""
     skips_void_slots: bool = False
     """Set for a window without a backward phase. Before format 6, such a window had substitutes too."""
+    evaluated_step: int | None = None
+    """The checkpoint under evaluation, which may become the best, or 0. None before format 7, in which only
+    early stopping kept its best checkpoint from `keep_checkpoints`."""
 
 
 class RescaleGradients(BaseCommand, frozen=True, tag="RescaleGradients"):

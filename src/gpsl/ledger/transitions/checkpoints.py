@@ -5,13 +5,15 @@ from gpsl.ledger.run_state import Effects, RunState
 from gpsl.ledger.transitions.control import set_pause_step
 
 
-def expire_checkpoints(run: RunState) -> list[bytes]:
+def expire_checkpoints(run: RunState, evaluated_step: int | None) -> list[bytes]:
     """Remove the checkpoints beyond `keep_checkpoints` but the best, and return their digests."""
     kept_count = run.settings.training.keep_checkpoints or len(run.checkpoints)
+    best_steps = () if evaluated_step is None else {evaluated_step, *run.best_checkpoints.list_steps()}
     expired = [
         checkpoint
         for checkpoint in run.checkpoints[:-kept_count]
-        if not (run.early_stopping and run.early_stopping.may_be_best(checkpoint.step))
+        if checkpoint.step not in best_steps
+        and not (run.early_stopping and run.early_stopping.may_be_best(checkpoint.step))
     ]
     run.checkpoints = [checkpoint for checkpoint in run.checkpoints if checkpoint not in expired]
     return [checkpoint.state_digest for checkpoint in expired]
@@ -22,6 +24,8 @@ def record_evaluation(run: RunState, command: commands.RecordEvaluation) -> Effe
     run.evaluation, run.samples_digest = command, command.samples_digest
     run.is_stopped |= run.settings.is_evaluation
     run.validated_clients.update(result.client for result in command.clients)
+    if run.settings.training.keep_checkpoints:
+        run.best_checkpoints.add_evaluation(command)
     if run.early_stopping and (error := run.early_stopping.add_evaluation(command)):
         set_pause_step(run, run.step_count, error)
     return Effects(released)
@@ -30,4 +34,5 @@ def record_evaluation(run: RunState, command: commands.RecordEvaluation) -> Effe
 def record_build(run: RunState, build: commands.Build) -> None:
     if run.early_stopping:
         run.early_stopping.record_build(build, run.build)
+    run.best_checkpoints.has_new_code |= bool(run.build and not build.has_same_code(run.build))
     run.build = build

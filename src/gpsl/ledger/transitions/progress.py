@@ -61,7 +61,7 @@ def commit_window(run: RunState, command: commands.CommitWindow, payload: bytes)
         released.append(run.weights_digests.pop(0))
     if is_checkpoint:
         run.checkpoints.append(run.latest_checkpoint)
-        released += expire_checkpoints(run)
+        released += expire_checkpoints(run, command.evaluated_step)
     return Effects(tuple(released), _extend_chain(run, command.attempt, payload))
 
 

@@ -26,5 +26,7 @@ def plan_successor(run: RunState, reason: str) -> commands.StartRun:
         run.settings.derive_successor(),
         run.initial_weights_digest,
         run.pause_step,
-        commands.Predecessor(abandoned_run, run.max_sample_counts, membership, run.learning_rate_factor),
+        commands.Predecessor(
+            abandoned_run, run.max_sample_counts, membership, run.learning_rate_factor, run.build
+        ),
     )

@@ -145,14 +145,14 @@ class TaskPreparation:
         if self.has_other_evaluation_code():
             return "it cannot compute the final evaluation, because its Task has other code than the run"
         run, build = self._leadership.latest_state.run, self.build
-        if not (run and run.build and build) or run.is_finished or build.has_same_arithmetic(run.build):
+        recorded = run and (run.build or run.predecessor_build)
+        if not (run and recorded and build) or run.is_finished or build.has_same_arithmetic(recorded):
             return ""
-        if not run.initialization and msgspec.structs.replace(
-            build, task_digest="", data_digests={}
-        ).has_same_arithmetic(run.build):
+        without_task = msgspec.structs.replace(build, task_digest="", data_digests={})
+        if not (run.initialization or run.predecessor_build) and without_task.has_same_arithmetic(recorded):
             return ""  # No state comes from the recorded code yet.
         return (
-            f"it does not train, because the run's build is {run.build}; install that build here, or run "
+            f"it does not train, because the run's build is {recorded}; install that build here, or run "
             f"`gpsl replicas accept-build --replica {self._replica_id}`"
         )
 

@@ -1,5 +1,7 @@
 """Turns the trainer's replies into the leader's next requests and proposals, and ignores obsolete ones."""
 
+from msgspec.structs import replace
+
 from gpsl.ledger import commands
 from gpsl.replica.coordinator.abandonment import plan_successor
 from gpsl.replica.coordinator.run_leader import RunLeader
@@ -22,6 +24,9 @@ def handle_trainer_reply(leader: RunLeader, reply: trainer.TrainerReply) -> None
                 leader.proposer.propose(plan_successor(leader.run, reply.schedule.reason))
                 return
             commit = pipeline.finish_window(reply, leader.run.list_planned_steps()[-1])
+            commit = replace(
+                commit, evaluated_step=leader.evaluation.checkpoint.step if leader.evaluation else 0
+            )
             leader.proposer.propose(commit, [reply.weights, reply.state], prefix_id=_build_prefix_id(reply))
             pipeline.retain_weights(leader.run.weights_digests)  # No later window needs others.
             now = leader.environment.get_time()
@@ -39,7 +44,7 @@ def handle_trainer_reply(leader: RunLeader, reply: trainer.TrainerReply) -> None
         case trainer.StateUnreadable():
             kept_checkpoints = (*leader.committed_run.checkpoints, leader.committed_run.latest_checkpoint)
             if leader.evaluation and leader.evaluation.checkpoint not in kept_checkpoints:
-                leader.evaluation = None  # `keep_checkpoints` has released its state.
+                leader.evaluation = None  # A command has released its state.
             if reply.request_id in (training_pass, leader.evaluation and leader.evaluation.evaluation_id):
                 raise BlobError(reply.detail)  # The replica's restart repairs the blob.
         case trainer.TrainerFailed() if training_pass is not None and reply.training_pass == training_pass:
