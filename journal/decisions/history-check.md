@@ -40,7 +40,7 @@ Planted errors change one fact of a recorded history, and the rule for that fact
 | Histories, 3 and 5 replicas | 14 runs, of which 2 are undisturbed references. 297 faults, 57 failovers, 642,232 rows, 98 shifts, 3 delivered and 3 queued runs, 2 chains of about 9,000 commits. | **It printed FAIL, for one z-score of 7.7**, which was the checker's error (below). The corrected checker finds no violation in the same 14 histories. |
 | Planted errors | 53, of which 27 are for the new promises | All are reported. One needed another history than planned, which had no removal of a stored client. |
 | Cluster simulation | Seeds 382000000:382000800 | No violation |
-| With `--prefetch` | Seeds 380000000:380001000 | **One flag, 380000717**, a false alarm that is still in the simulation (below) |
+| With `--prefetch` | Seeds 380000000:380001000 | **One flag, 380000717**, a false alarm (below) |
 | Consensus simulation | Seeds 381000000:381000300 | No violation |
 | The reproduction scripts of earlier bugs | 147. Three compare two default runs of one cluster, which [now differ](second-sum-in-repeated-run.md), so their copies set `sample_order_seed`. | 144 passed in one run. Three hit their own time limits at a load of 50 to 105, and passed when they ran again at 17 to 42. |
 
@@ -50,8 +50,9 @@ detects the planted skew, and its 1,199 scores have a mean square of 0.97. Two f
 Nobody else has reviewed that correction.
 
 **Seed 380000717.** A sample of a sealed window was deleted at 8.88 s and restored at 9.74 s. The status at 10.03 s still said that it was unreadable.
-`Simulation._check_sealed_loss` requires a sample that is unreadable at that moment, although the leader learns of the restoration only at its next retry.
-With that one assertion logged instead, the seed ends without a violation. It should accept a sample that was unreadable within the timeout.
+`Simulation._check_sealed_loss` required a sample that is unreadable at that moment, although the leader learns of the restoration only at its next retry.
+It now requires that a client has reported an unreadable sample, and either still has one, or has reported or been disturbed within the timeout.
+`test_seals.py` shows that a leader that never retries is still detected.
 
 ## Defects that it found
 

@@ -52,6 +52,8 @@ class History:
         self.added_timeouts_s = {}
         """The waits for permanently failed clients that a raised timeout or a continuation has added.
         The key admits two for each client and epoch, so a loop of departures cannot extend a deadline."""
+        self.unreadable_report_times = {}
+        """When each client has last sent `UnreadableSamples`."""
         self._simulation = simulation
         self._cluster = simulation.cluster
         self._coverage = simulation.coverage
@@ -119,6 +121,8 @@ class History:
                 joined_run_id = message.run_id
             elif isinstance(message, wire.RowPart):
                 self.replies[joined_run_id].record_row_part(row_requests[message.request_id], message)
+            elif isinstance(message, wire.UnreadableSamples):
+                self.unreadable_report_times[client] = self._cluster.scheduler.now
             self._coverage["cancelled uploads"] += isinstance(message, wire.CancelUploads)
             self.replies[joined_run_id].record_reply(client, message)
 

@@ -147,7 +147,7 @@ class Simulation:
     def _check_sealed_loss(self, reason):
         """Each client that `reason` names must have had a fault within the timeout, or have changed data."""
         clients = [client for client in self.clients if repr(client.name) in reason]
-        is_unreadable = "is now unreadable" in reason and any(c.unreadable_indices for c in self.clients)
+        is_unreadable = "is now unreadable" in reason and any(map(self._has_current_report, self.clients))
         require(clients or is_unreadable, f"a sealed window is held without a fault: {reason}")
         for client in clients:
             require(
@@ -156,6 +156,16 @@ class Simulation:
                 or client.sample_count != self.scenario.sample_counts[client.index],
                 f"a sealed window is held without a fault of client {client.name}: {reason}",
             )
+
+    def _has_current_report(self, client):
+        """Return whether the leader may still believe a report of unreadable samples by `client`.
+
+        It learns of a restored sample only from the reply to its next retry.
+        """
+        if (reported_at := self.history.unreadable_report_times.get(client.index)) is None:
+            return False
+        age_s = self.cluster.scheduler.now - max(reported_at, client.disturbed_until)
+        return bool(client.unreadable_indices) or age_s < self.scenario.departure_timeout
 
     def _is_unavailable(self, index):
         return self.clients[index].has_failed_permanently or not self.history.roster[index]

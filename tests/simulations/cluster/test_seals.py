@@ -5,6 +5,7 @@ import math
 import pytest
 
 from gpsl.protocol import operator_messages as api
+from gpsl.replica.coordinator.membership.sample_reports import SampleReports
 from gpsl.replica.coordinator.step.seals import Seals
 from gpsl.replica.messages.window_buffer import WindowBuffer
 from gpsl.sampling import build_sample_order
@@ -12,6 +13,7 @@ from tests.simulations.cluster import model
 from tests.simulations.cluster.simulation import Simulation
 from tests.simulations.cluster.test_liveness import disable_logging  # noqa: F401
 from tests.simulations.cluster.test_outages import run_with_event
+from tests.simulations.consensus.checker import SafetyViolation
 
 SEALED_WINDOW = 8
 HOLD_EVENT = "status replies with a sealed window"
@@ -144,6 +146,37 @@ def test_sealed_window_with_other_gradients_waits_until_they_are_restored(monkey
     simulation = run_with_fault_at_seal(monkeypatch, change_gradients, has_failover=True)
     assert "computes other gradients" in reasons[0]
     assert simulation.history.run.dropped_count == 0
+
+
+def run_with_restored_samples(monkeypatch):
+    """The key holder's samples are unreadable until a status names them. The operator accepts no loss."""
+    handle_status = Simulation._handle_status
+
+    def corrupt_samples(_, client):
+        client.unreadable_indices = set(range(client.sample_count))
+
+    def restore_samples(simulation, status):
+        if status.leader and "is now unreadable" in status.leader.blocked_reason:
+            simulation.coverage[HOLD_EVENT] += 1
+            for client in simulation.clients:
+                client.unreadable_indices.clear()
+            simulation._check_sealed_loss(status.leader.blocked_reason.split("; training waits")[0])
+        elif not (status.leader and status.leader.guarded_loss):
+            handle_status(simulation, status)
+
+    monkeypatch.setattr(Simulation, "_handle_status", restore_samples)
+    return run_with_fault_at_seal(monkeypatch, corrupt_samples, has_failover=True)
+
+
+def test_sealed_window_continues_when_its_sample_is_restored(monkeypatch):
+    simulation = run_with_restored_samples(monkeypatch)
+    assert simulation.coverage[HOLD_EVENT] and not simulation.coverage["entries: DiscardSealedWindows"]
+
+
+def test_hold_that_outlasts_the_restoration_of_a_sample_is_a_safety_violation(monkeypatch):
+    monkeypatch.setattr(SampleReports, "handle_tick", lambda *_: {})
+    with pytest.raises(SafetyViolation, match=r"held without a fault: .* is now unreadable"):
+        run_with_restored_samples(monkeypatch)
 
 
 def test_status_gives_the_cause_of_a_sealed_window_beside_another_guarded_loss(monkeypatch):
