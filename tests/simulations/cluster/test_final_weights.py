@@ -5,6 +5,7 @@ from dataclasses import replace
 
 import pytest
 
+from gpsl.replica.coordinator.membership.sessions import Sessions
 from gpsl.settings import WindowSchedule
 from tests.simulations.cluster import model
 from tests.simulations.cluster.prefetch import finish_client_layers
@@ -17,13 +18,29 @@ SAMPLE_COUNTS = [800, 400, 240, 160]
 TRAINED_WEIGHT_COUNT = 3
 
 
-@pytest.mark.parametrize("seed", [1, 3, 10, 14])
+@pytest.mark.parametrize(
+    "seed", [*range(24), *(pytest.param(seed, marks=pytest.mark.slow) for seed in range(24, 100))]
+)
 def test_no_row_is_uploaded_for_both_the_earlier_and_the_final_weights(monkeypatch, seed):
     uploads, digests, upload_rows, client_weights = Counter(), set(), HashWorker.upload_rows, {}
+    aborted_rows, abort_session, simulations = Counter(), Sessions.abort_session, []
+
+    def record_abort(sessions, client, on_aborted):
+        """Unsealing aborts sessions, so their rows in transit never reach the store."""
+        store = simulations[0].cluster.get_leader().process.application.coordinator.store
+        for transfer in store._transfers.values():
+            if (key := transfer.stream.key).client == client:
+                ranks = range(transfer.next_block, transfer.destination.stop)
+                aborted_rows.update((client, key.epoch, rank) for rank in ranks)
+        abort_session(sessions, client, on_aborted)
+
+    def build_injector(simulation):
+        simulations.append(simulation)
+        return NoFaultInjector(simulation)
 
     def record_upload(worker, request, link_count):
         ranks = range(request.first_rank, request.first_rank + request.row_count)
-        uploads.update((id(worker), request.allocation.epoch, rank) for rank in ranks)
+        uploads.update((worker._index, request.allocation.epoch, rank) for rank in ranks)
         digests.add(request.weights_digest)
         return upload_rows(worker, request, link_count)
 
@@ -35,8 +52,9 @@ def test_no_row_is_uploaded_for_both_the_earlier_and_the_final_weights(monkeypat
         build_store_scenario(seed, 0), sample_counts=SAMPLE_COUNTS, initial_client_count=len(SAMPLE_COUNTS)
     )
     monkeypatch.setattr(HashWorker, "upload_rows", record_upload)
+    monkeypatch.setattr(Sessions, "abort_session", record_abort)
     with finish_client_layers(block_rows=1), monkeypatch.context() as patches:
         patches.setattr(model, "choose_schedule", choose_schedule)
-        simulation = run_scenario(seed, scenario, NoFaultInjector)
+        simulation = run_scenario(seed, scenario, build_injector)
     assert simulation.history.run.reference.step_count == sum(SAMPLE_COUNTS) // 4
-    assert len(digests) > 3 and set(uploads.values()) == {1}
+    assert len(digests) > 3 and set((uploads - aborted_rows).values()) == {1}

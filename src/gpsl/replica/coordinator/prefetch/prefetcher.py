@@ -235,7 +235,7 @@ class Prefetcher:
         return 1 + max((*self._run.max_sample_counts, *self._run.inventories), default=-1)
 
     def _update_plan(self) -> None:
-        run, store, pipeline = self._run, self.store, self._leader.pipeline
+        run, store = self._run, self.store
         state = has_final_weights(run), run.epoch and run.epoch.index, run.pause_step, len(run.departures)
         if (state, store.prune_count) == (self._planned_state, self._prune_count):
             return
@@ -253,8 +253,7 @@ class Prefetcher:
             self._reviewed_step = run.step_count
             self._due_clients.update(range(self._count_clients()))
         self._planned_state, self._prune_count = state, store.prune_count
-        all_rows = (window.stored_rows for window in pipeline.windows.values()) if pipeline else ()
-        window_ids = {rows.weights.weights_id for rows in all_rows if rows.has_plan}
+        window_ids = self._feeder.list_needed_weights()
         store.select_weights(self.final_weights.weights_id if self.final_weights else b"", window_ids)
 
     def _may_request_rows(self, client: int) -> bool:

@@ -34,6 +34,8 @@ class WindowFeeder:
         self._head_ranks: dict[int, tuple[Allocation, Sequence[int]]] = {}
         self._last_windows: list[tuple[int, bytes, Array]] = []
         """The epoch, weights id and end positions of the last window on each of the last two weights."""
+        self._last_window_indices: dict[bytes, int] = {}
+        """By weights id, the highest window that any attempt has planned on those weights."""
 
     def plan_window(self, window: Window) -> None:
         """Find the window's rows in the store. This may take several calls."""
@@ -56,11 +58,19 @@ class WindowFeeder:
             open_stream = functools.partial(self._open_stream, segment.allocations, rows.weights.weights_id)
             parts += plan_fill(segment, head_ranks, self._store.block_format, open_stream)
         rows.set_plan(parts)
+        indices, weights_id = self._last_window_indices, rows.weights.weights_id
+        indices[weights_id] = max(spec.window, indices.get(weights_id, 0))
         others = [entry for entry in self._last_windows if entry[1] != rows.weights.weights_id]
         self._last_windows = [
             *others[-1:],
             (run.epoch.index, rows.weights.weights_id, selection.end.positions),
         ]
+
+    def list_needed_weights(self) -> list[bytes]:
+        """Return the ids of the weights of the planned, uncommitted windows, also of discarded attempts."""
+        indices, first_index = self._last_window_indices.items(), self._run.window_count
+        self._last_window_indices = {key: index for key, index in indices if index >= first_index}
+        return list(self._last_window_indices)
 
     def get_earlier_end(self, weights: RowWeights) -> Array | None:
         """Return each client's position after the current epoch's last window on other than `weights`.
