@@ -4,7 +4,9 @@ Case: `example_data_is_delivered_to_clinics`. Found by an independent test of Ta
 
 **Cause.** The packer did not know `--example-data`, so a directory of patient images inside `--task-dir` was packed.
 
-**Fix.** It omits every file that can be reached from `--example-data`, by device and inode, so links in either direction count. A `--task-dir` within the example data is refused.
+**Fix.** It omits every file that can be reached from `--example-data`, by device and inode, so links in either direction count. One directory for both is refused.
+
+**Failed attempt.** Refusing a `--task-dir` below the example directory broke `--example-data .`, which is valid. A slow test found that.
 
 **Rejected.** Comparing contents, which would also find copies. It would omit a small table that both directories need.
 

@@ -111,10 +111,10 @@ def test_example_data_is_omitted_by_whichever_path_names_it(task_directory, tmp_
     assert packed.archive == expected and packed.example_paths[0].startswith("images")
 
 
-@pytest.mark.parametrize("example_path", ["task", "."])
-def test_directory_within_the_example_data_is_refused(task_directory, tmp_path, example_path):
-    with pytest.raises(PackageError, match="is part of --example-data"):
-        pack_directory(task_directory, TASK_NAME, tmp_path / example_path)
+def test_directory_may_be_beside_the_example_files_but_not_hold_them(task_directory, tmp_path):
+    assert pack_directory(task_directory, TASK_NAME, tmp_path) == pack_directory(task_directory, TASK_NAME)
+    with pytest.raises(PackageError, match="is also --example-data"):
+        pack_directory(task_directory, TASK_NAME, task_directory)
 
 
 def test_paths_may_have_any_space_and_programs_are_executable(tmp_path):

@@ -35,7 +35,7 @@ def pack_directory(directory: Path, task_name: str, example_data: Path | None = 
     """`directory` must contain the module of the Task `task_name`."""
     try:
         paths, omitted_directories, example_paths = _list_files(
-            directory, _list_reachable_files(example_data) if example_data else set()
+            directory, _list_example_files(example_data, directory) if example_data else set()
         )
         files = {path.relative_to(directory).as_posix(): path.read_bytes() for path in paths}
     except OSError as error:
@@ -53,11 +53,6 @@ def pack_directory(directory: Path, task_name: str, example_data: Path | None = 
 
 def _list_files(root: Path, example_ids: set[_FileId]) -> tuple[list[Path], list[str], list[str]]:
     """Return the files to pack, and both kinds of omitted paths. No content is read before the size check."""
-    if _get_file_id(root.stat()) in example_ids:
-        raise PackageError(
-            f"--task-dir {root} is part of --example-data, which is never delivered; "
-            "give the example data a directory of its own"
-        )
     files, omitted_directories, example_paths, directories, byte_count = [], [], [], [root], 0
     for directory in directories:
         if any((directory / marker).exists() for marker in _OMITTED_DIRECTORY_MARKERS):
@@ -83,9 +78,14 @@ def _list_files(root: Path, example_ids: set[_FileId]) -> tuple[list[Path], list
     return files, omitted_directories, example_paths
 
 
-def _list_reachable_files(directory: Path) -> set[_FileId]:
-    """Return `directory`, and all that is below it or that a link below it leads to."""
-    file_ids, paths = set(), [directory]
+def _list_example_files(directory: Path, task_directory: Path) -> set[_FileId]:
+    """Return all that `directory` leads to, also by links, but not by way of `task_directory`."""
+    if directory.is_dir() and directory.samefile(task_directory):
+        raise PackageError(
+            f"--task-dir {task_directory} is also --example-data, which is never delivered; "
+            "give the example data a directory of its own"
+        )
+    file_ids, paths = {_get_file_id(task_directory.stat())}, [directory]
     for path in paths:
         with contextlib.suppress(OSError):  # The Task cannot read it either.
             if (file_id := _get_file_id(status := path.stat())) not in file_ids:
