@@ -203,25 +203,53 @@ def audit_live_ledger(directory, entries, during_read=lambda: None, options=()):
         return invoke_command("audit", "--bundle", directory, "--records", directory / "records", *options)
 
 
+def start_evaluation(run, run_id):
+    run.append(commands.StartRun(run_id, run.state.settings.disable_training(), None))
+
+
 @pytest.mark.parametrize("case", ["lost", "in ledger", "other cluster", "started during audit"])
 def test_live_ledger_must_have_the_next_run_that_clients_saw_before_the_audit(tmp_path, case):
     first = RecordedRun(COUNTS, 16).commit_windows()
     first.write_files(tmp_path)
-    second = RecordedRun(COUNTS, 16, previous=first).commit_windows(1)
+    second = RecordedRun(COUNTS, 16, previous=first).commit_windows()
+    third = RecordedRun(COUNTS, 16, previous=second).commit_windows(1)
 
-    def write_second_run():
+    def write_later_runs():
         second.write_files(tmp_path)
+        third.write_files(tmp_path)
         previous_run_id = bytes(16) if case == "other cluster" else first.run_id
         write_previous_run_id(second.get_run_directory(tmp_path, 0), previous_run_id)
+        write_previous_run_id(third.get_run_directory(tmp_path, 1), second.run_id)
 
     if case != "started during audit":
-        write_second_run()
+        write_later_runs()
     entries, options = (
-        (second.entries, ["--run-id", first.run_id.hex()]) if case == "in ledger" else (first.entries, [])
+        (third.entries, ["--run-id", first.run_id.hex()]) if case == "in ledger" else (first.entries, [])
     )
-    outcome = audit_live_ledger(tmp_path, entries, write_second_run, options)
-    assert outcome.exit_code == (case == "lost"), outcome.output
-    assert (f"the next run {second.run_id.hex()}" in outcome.output) == (case == "lost")
+    outcome = audit_live_ledger(tmp_path, entries, write_later_runs, options)
+    status = {"lost": "failed", "other cluster": "unverified"}.get(case, "passed")
+    assert outcome.output.startswith(f"Audit {status}") and outcome.exit_code == (status != "passed")
+    for run in (second, third):
+        assert (f"the next run {run.run_id.hex()}" in outcome.output) == (case == "lost")
+
+
+@pytest.mark.parametrize("has_chain", [True, False])
+@pytest.mark.parametrize("successor", ["evaluation", "training"])
+def test_lost_run_is_found_after_another_has_started(tmp_path, successor, has_chain):
+    run = RecordedRun(COUNTS, 16).commit_windows()
+    run.write_files(tmp_path)
+    lost_directory = run.get_run_directory(tmp_path, 0).with_name("abcd")
+    shutil.copytree(run.get_run_directory(tmp_path, 0), lost_directory)
+    write_previous_run_id(lost_directory, run.run_id)
+    if not has_chain:
+        (lost_directory / "chain").unlink()
+    if successor == "evaluation":
+        start_evaluation(run, b"evaluation")
+    else:
+        (run := RecordedRun(COUNTS, 16, previous=run).commit_windows()).write_files(tmp_path)
+    outcome = audit_live_ledger(tmp_path, run.entries)
+    assert outcome.output.startswith("Audit failed" if has_chain else "Audit unverified")
+    assert "run abcd, which the cluster's ledger lacks" in outcome.output
 
 
 @pytest.mark.parametrize("is_continuation_lost", [True, False])

@@ -199,8 +199,7 @@ def test_duplicate_records_and_chains_of_other_lengths_pass(tmp_path):
     run.commit_windows(5)
     run.entries = ledger_copy
     run.records[0] += run.records[0]
-    run.chains[4] = run.links[: 2 * LINK_BYTES + 7]
-    run.chains[6] = run.links[:300] + bytes(200)
+    run.chains[4] = run.links[:-7]
     result = run.audit(tmp_path)
     assert result.passed and not result.is_finished and result.committed_steps == 20
 

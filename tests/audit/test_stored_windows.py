@@ -155,8 +155,17 @@ def test_upload_before_an_update_that_changes_no_weight_passes(tmp_path, monkeyp
     assert run.audit(tmp_path).passed
 
 
-def test_ranks_that_are_sorted_by_class_break_p5(tmp_path):
+def test_labels_that_follow_the_ranks_leave_p5_unverified(tmp_path):
     run = build_run(sample_counts=[20_000, 3_000])
     for record in run.uploads[0]:
         record.labels = np.full(len(record.indices) // 4, record.first_rank // 1000 % 2).tobytes()
+    assert run.audit(tmp_path).status == "unverified"
+
+
+def test_ranks_that_are_sorted_by_class_break_p5(tmp_path):
+    run = StoredRun([20_000, 3_000], get_labels=lambda _, indices: indices.astype("<i8") // 1000 % 2)
+    run.get_order = lambda client, allocation: run.orders.setdefault(
+        (client, allocation), np.arange(allocation.sample_count, dtype="<u4")
+    )
+    run.commit_windows().upload_rows()
     assert get_verdict(run.audit(tmp_path), "P5").status == "failed"

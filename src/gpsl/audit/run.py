@@ -8,6 +8,7 @@ import numpy as np
 
 from gpsl.audit.checks.chain_check import ChainCheck
 from gpsl.audit.checks.client_evidence import EvidenceCheck
+from gpsl.audit.checks.lost_runs import check_lost_runs
 from gpsl.audit.checks.sample_check import SampleCheck
 from gpsl.audit.checks.sampling_check import FALSE_REJECTION_PROBABILITY, check_sampling
 from gpsl.audit.ledger_file import read_ledger
@@ -48,14 +49,16 @@ def audit_entries(
     `earlier_chain_sizes` is the result of `measure_chain_sizes` from before `entries` were read.
     """
     findings = Findings()
-    log = extract_run(entries, run_id, findings)
-    history, is_last_run = replay_run(log, findings), log.successor is None
+    ledger_run_ids: set[str] = set()
+    log = extract_run(entries, run_id, findings, ledger_run_ids if earlier_chain_sizes else None)
+    history = replay_run(log, findings)
     del log  # This deletes its temporary file.
-    if not (history.commits or history.abandonment):
+    if history.settings.is_evaluation:
+        findings.add_note("P1", "the run is an evaluation, which has no steps; its metrics are not audited")
+    elif not (history.commits or history.abandonment):
         findings.add_missing_evidence("no step has committed")
     chains, samples = ChainCheck(history, findings, earlier_chain_sizes), SampleCheck(history, findings)
-    if is_last_run:
-        chains.check_lost_runs()
+    check_lost_runs(earlier_chain_sizes or {}, ledger_run_ids, findings)
     names, directories = history.client_names, None
     link_counts = [0] * len(names)
     if records_directory:
@@ -63,16 +66,22 @@ def audit_entries(
         link_counts = list(map(chains.check_chains, names, directories))
     evidence = EvidenceCheck(history, chains, samples, findings, directories)
     evidence.check_records()
-    unverified_clients = [
+    for client, directory in enumerate(directories or ()):
+        chains.check_link_count(
+            names[client], directory, link_counts[client], evidence.get_link_count(client)
+        )
+    incomplete_clients = [
         name
         for client, name in enumerate(names)
         if samples.is_incomplete[client] or (evidence.record_counts[client] and not link_counts[client])
     ]
-    if unverified_clients:
+    if incomplete_clients:
         findings.add_missing_evidence(
-            f"records are missing or incomplete for {len(unverified_clients):,} of "
-            f"{len(history.client_names):,} clients: {format_names(unverified_clients)}"
+            f"records are missing or incomplete for {len(incomplete_clients):,} of "
+            f"{len(history.client_names):,} clients: {format_names(incomplete_clients)}"
         )
+    unverified_names = chains.unverified_names.union(incomplete_clients)
+    unverified_clients = [name for name in names if name in unverified_names]
     if samples.changed_list_count:
         findings.add_note(
             "P1",
@@ -86,7 +95,12 @@ def audit_entries(
             "gpsl 0.3.0 committed them without their client-side update",
         )
     tests = check_sampling(
-        history, samples.used_clients, samples.labels, findings, list(samples.restart_rows.values())
+        history,
+        samples.used_clients,
+        samples.labels,
+        findings,
+        list(samples.restart_rows.values()),
+        evidence.has_seeded_orders,
     )
 
     epochs = _summarize_epochs(history)

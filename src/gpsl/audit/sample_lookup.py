@@ -17,6 +17,7 @@ from gpsl.client.connection.chain import HEAD_NAME
 from gpsl.client.datasets.sample_list import is_digest_of_ids, read_sample_ids
 from gpsl.client.records import (
     CHAIN_FILE_NAME,
+    RUN_DIRECTORY_PATTERN,
     list_record_files,
     merge_revisions,
     read_invalidated_ranges,
@@ -36,7 +37,6 @@ from gpsl.ledger.chain import (
 from gpsl.storage.records import RECORD_HEADER, iterate_records
 
 MAX_SIMILAR_IDS = 5
-_RUN_DIRECTORY_PATTERN = re.compile("([0-9a-f]{2})+")
 
 
 class SampleUse(msgspec.Struct, frozen=True, order=True):
@@ -94,7 +94,7 @@ def find_sample_uses(sample_id: str, lists_directory: Path, records_directory: P
     missing_files: list[str] = []
     try:
         paths = sorted(records_directory.iterdir())
-        directories = [path for path in paths if _RUN_DIRECTORY_PATTERN.fullmatch(path.name)]
+        directories = [path for path in paths if RUN_DIRECTORY_PATTERN.fullmatch(path.name)]
         if not any(map(_list_evidence_files, directories)):
             raise GpslError(f"{records_directory} holds no records of a run; expected one client's records")
         for directory in directories:

@@ -42,6 +42,7 @@ CHAIN_FILE_NAME = HISTORY_NAME
 RECORDS_DIRECTORY_NAME = "records"
 SAMPLE_FILE_PREFIX = "samples"
 UPLOAD_FILE_PREFIX = "uploads"
+RUN_DIRECTORY_PATTERN = re.compile("([0-9a-f]{2})+")
 
 T = TypeVar("T")
 

@@ -2,14 +2,13 @@
 
 import contextlib
 import functools
-import os
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 
 from gpsl.audit.replay import segments
 from gpsl.audit.replay.history import History
 from gpsl.audit.result import Findings
-from gpsl.client.records import CHAIN_FILE_NAME, RECORDED_DIGEST_BYTES, SampleRecord, get_previous_run_path
+from gpsl.client.records import CHAIN_FILE_NAME, RECORDED_DIGEST_BYTES, SampleRecord
 from gpsl.client.upload_records import UploadRecord
 from gpsl.ledger.chain import (
     HASH_BYTES,
@@ -18,17 +17,22 @@ from gpsl.ledger.chain import (
     ChainError,
     ChainFile,
     count_valid_links,
+    find_first_invalid_link,
     iterate_pages,
+    read_link,
 )
 
 
 def measure_chain_sizes(records_directory: Path) -> dict[Path, int]:
-    """Return the link count of each chain file. `ChainCheck` reports those that are unreadable."""
-    sizes = {}
-    for path in records_directory.glob(f"*/*/{CHAIN_FILE_NAME}*"):
-        with contextlib.suppress(OSError, ChainError):
-            sizes[path] = ChainFile(path).get_link_count() if path.is_file() else 0
-    return sizes
+    """Return the link count of each chain file, and 0 for a run's missing or unreadable one."""
+    sizes = dict.fromkeys((path / CHAIN_FILE_NAME for path in records_directory.glob("*/*/")), 0)
+    return sizes | {path: _count_links(path) for path in records_directory.glob(f"*/*/{CHAIN_FILE_NAME}*")}
+
+
+def _count_links(path: Path) -> int:
+    with contextlib.suppress(OSError, ChainError):
+        return ChainFile(path).get_link_count() if path.is_file() else 0
+    return 0
 
 
 class ChainCheck:
@@ -45,6 +49,8 @@ class ChainCheck:
         )
         self._is_final = history.is_finished and not self._may_continue
         self.chain_count = 0
+        self.unverified_names: set[str] = set()
+        """The clients with a damaged or truncated chain."""
         self._findings = findings
         self._history = history
         self._planned_versions: Sequence[int] = history.schedule.weights_versions if history.schedule else []
@@ -70,28 +76,31 @@ class ChainCheck:
             self._findings.add_missing_evidence(f"cannot read the records of client {name!r}: {error}")
             return 0
 
-    def check_lost_runs(self) -> None:
-        """Report each run with commits that follows this one, which must be the ledger's last."""
-        lost_runs: dict[str, str] = {}
-        for path, link_count in sorted(self._earlier_chain_sizes.items()):
-            marker_path = get_previous_run_path(path.parent, self._history.run_id)
-            if link_count >= 2 and os.path.exists(marker_path):
-                lost_runs.setdefault(path.parent.name, path.parent.parent.name)
-        for run_id, name in lost_runs.items():
-            self._findings.add_violation(
-                "P3",
-                f"client {name!r} saw commits of the next run {run_id}, which the cluster's ledger lacks",
-            )
+    def check_link_count(self, name: str, directory: Path, link_count: int, recorded_count: int) -> None:
+        """`link_count` is the result of `check_chains`. The client's records state `recorded_count` links."""
+        if not 0 < link_count < recorded_count or name in self.unverified_names:
+            return
+        paths = directory.glob(f"{CHAIN_FILE_NAME}*")  # A running client may have added links since.
+        if max(map(_count_links, paths), default=0) < recorded_count:
+            self._report_damage(name, f"has {link_count:,} links, but its records state {recorded_count:,}")
+
+    def _report_damage(self, name: str, problem: str) -> None:
+        self.unverified_names.add(name)
+        self._findings.add_missing_evidence(f"the chain of client {name!r} {problem}", "P3")
 
     def _check_chain(self, name: str, path: Path) -> int:
         try:
             chain = ChainFile(path) if path.is_file() else None
-        except ChainError:
+        except ChainError as error:
+            self._report_damage(name, f"is unreadable in {path}: {error}")
             return 0
         if chain is None:
             return 0
         self.chain_count += 1
         link_count = chain.get_link_count()
+        if link_count <= self._link_count and self._find_difference(chain, link_count) is None:
+            return link_count
+        link_count = self._count_intact_links(name, path, chain)
         if (index := self._find_difference(chain, link_count)) is not None:
             source = "the ledger's" if index < self._link_count else "another client's"
             relation = "at or before" if index < chain.prefix.link_count else "at"
@@ -101,6 +110,19 @@ class ChainCheck:
         elif link_count > self._link_count:
             self._add_later_links(name, chain, link_count, self._earlier_link_counts.get(path.parent, 0))
         return link_count
+
+    def _count_intact_links(self, name: str, path: Path, chain: ChainFile) -> int:
+        """A link that fails its own hash is no evidence of another history, unless it follows a gap."""
+        link_count = chain.get_link_count()
+        index = min(find_first_invalid_link(chain, self._history.run_id), link_count)
+        if index == link_count:
+            return link_count
+        steps = self._history.window_steps
+        link_index = int(steps.searchsorted(min(read_link(chain, index).completed_steps, int(steps[-1]))))
+        if link_index != index and chain.read_links(index, 1) == self._get_link(link_index):
+            return index + 1
+        self._report_damage(name, f"is corrupt from link {index:,} on, in {path}")
+        return index
 
     def check_weights(self, name: str, records: list[SampleRecord], findings: Findings) -> None:
         """Check all `records`: an obsolete attempt must not see uncommitted weights either."""
@@ -185,8 +207,7 @@ class ChainCheck:
                 for index, offset in enumerate(range(0, len(links), LINK_BYTES), first_index):
                     expected = self._get_link_suffix(index)
                     seen = links[offset + LINK_BYTES - len(expected) : offset + LINK_BYTES]
-                    # A simulated client's file is not fsynced, so a power loss can leave zero-filled ranges.
-                    if seen != expected and any(a and a != b for a, b in zip(seen, expected, strict=True)):
+                    if seen != expected:
                         return index
             first_index += len(links) // LINK_BYTES
         return None

@@ -2,7 +2,7 @@
 
 import itertools
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import NamedTuple
 
@@ -17,6 +17,7 @@ from gpsl.audit.checks.sample_decoding import ClientSamples, SampleDecoder
 from gpsl.audit.checks.uploaded_samples import UploadDecoder, UploadedSamples
 from gpsl.audit.parallel import map_jobs
 from gpsl.audit.replay.history import History
+from gpsl.audit.replay.rank_replay import replay_indices
 from gpsl.audit.replay.segments import Segment, Segments
 from gpsl.audit.result import Findings
 from gpsl.client.records import UPLOAD_FILE_PREFIX, SampleRecord
@@ -69,6 +70,32 @@ class EvidenceCheck:
     def check_records(self) -> None:
         for segment in self._segments:
             self.samples.check_segment(segment, self._iterate_samples(segment))
+
+    def get_link_count(self, client: int) -> int:
+        """Return the length of the client's chain as its last records state it."""
+        indices = itertools.chain.from_iterable(self._file_indices[client].values())
+        return max((index.last_link_count for index in indices), default=0)
+
+    def has_seeded_orders(self) -> bool:
+        """Read all records again. Return whether the seed determines each sample outside a head."""
+        check, seed = replace(self, findings=Findings()), self.history.settings.training.get_order_seed()
+        for segment in check._segments:
+            row_positions = segment.row_positions
+            for client, samples in enumerate(check._iterate_samples(segment)):
+                for index in np.unique(samples.epochs).tolist() if samples else ():
+                    epoch = self.history.epochs[index]
+                    if not (samples and (allocation := epoch.allocations[client])):
+                        return False
+                    is_checked = (samples.epochs == index) & (
+                        samples.rows >= epoch.first_row + epoch.borrowed.sum()
+                    )
+                    offsets = samples.rows[is_checked] - segment.rows.start
+                    if (segment.row_clients[offsets] != client).any() or not np.array_equal(
+                        samples.indices[is_checked],
+                        replay_indices(allocation, seed, client, row_positions[offsets]),
+                    ):
+                        return False
+        return True
 
     def _iterate_samples(self, segment: Segment) -> Iterator[ClientSamples | None]:
         """Yield in client order."""

@@ -5,7 +5,8 @@ samples, because the pool holds unreadable samples that nobody has found yet. Th
 unknown, so the pool of a class is the rest of the stratum's used rows, which are in uniform order too.
 That holds only while the same samples are readable. Storage that fails or recovers changes the classes of the
 used rows, so the class strata also end at the slots of unreadable samples, and where a client has restarted,
-perhaps with corrected labels.
+perhaps with corrected labels. Labels can also change without a record. So a rejected class proves a violation
+only if a client has left the sample order that the seed determines, which no label can influence.
 """
 
 import functools
@@ -21,7 +22,7 @@ from gpsl.audit.checks.span_statistics import CountRows, compute_span_sums, coun
 from gpsl.audit.parallel import map_jobs
 from gpsl.audit.replay.epoch_replay import Array
 from gpsl.audit.replay.history import History
-from gpsl.audit.result import AbsenceStatistics, CountStatistics, Family, Findings
+from gpsl.audit.result import AbsenceStatistics, CountStatistics, Family, Findings, format_names
 from gpsl.audit.spill import SpillArray
 from gpsl.deciles import DECILE_COUNT
 
@@ -89,6 +90,7 @@ def check_sampling(
     labels: RowLabels | None,
     findings: Findings,
     restart_rows: Sequence[int] = (),
+    has_seeded_orders: Callable[[], bool] = lambda: False,
 ) -> SamplingTests:
     families = _build_client_families(history, used_clients) if history.strata else []
     jobs: list[_Job] = [
@@ -109,12 +111,20 @@ def check_sampling(
         [entry for entry in entries if isinstance(entry, CountStatistics)],
         [entry for entry in entries if isinstance(entry, AbsenceStatistics)],
     )
-    _report_rejections(tests, findings)
+    threshold, statistics = tests.rejection_log10_p, tests.statistics
+    classes = {entry.name for entry in statistics if entry.family == "class" and entry.log10_p < threshold}
+    if classes and has_seeded_orders():
+        statistics = [entry for entry in statistics if entry.family != "class"]
+        findings.add_missing_evidence(
+            f"the counts of the classes {format_names(sorted(classes))} are not hypergeometric, although all "
+            "clients followed the seeded sample order; labels that change within an epoch have that effect",
+            "P5",
+        )
+    _report_rejections(tests._replace(statistics=statistics), threshold, findings)
     return tests
 
 
-def _report_rejections(tests: SamplingTests, findings: Findings) -> None:
-    threshold = tests.rejection_log10_p
+def _report_rejections(tests: SamplingTests, threshold: float, findings: Findings) -> None:
     for entry in sorted(tests.statistics, key=lambda entry: entry.log10_p):
         subject = f"{entry.family} {entry.name!r} in spans of {entry.span_steps} steps"
         if entry.mean_log10_p < threshold:

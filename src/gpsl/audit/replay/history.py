@@ -172,17 +172,20 @@ class History:
         return assign_size_deciles(self.client_sizes)
 
 
-def extract_run(entries: Iterable[Entry], run_id: str | None, findings: Findings) -> RunLog:
+def extract_run(
+    entries: Iterable[Entry], run_id: str | None, findings: Findings, ledger_run_ids: set[str] | None = None
+) -> RunLog:
     """Return the commands of the last run named `run_id`, or else of the only one whose id starts with it.
 
     None selects the ledger's last run that `gpsl evaluate` has not started, or else its last one.
+    With `ledger_run_ids`, it reads all entries, and adds the id of each run to that set.
     """
     prefix_matches: list[RunLog] = []
     named_run: RunLog | None = None
     client_indices: dict[str, int] = {}
     valid_clients: set[int] = set()
     run: RunLog | None = None
-    previous = Entry(0, 0, b"")
+    previous, entries = Entry(0, 0, b""), iter(entries)
     for entry in entries:
         if entry.index != previous.index + 1 or entry.term < previous.term:
             findings.add_violation(
@@ -202,12 +205,16 @@ def extract_run(entries: Iterable[Entry], run_id: str | None, findings: Findings
             case commands.RestoreRevocations():
                 valid_clients.difference_update(command.revoked_clients)
             case commands.StartRun():
+                if ledger_run_ids is not None:
+                    ledger_run_ids.add(command.run_id.hex())
                 if run and not (run_id or run.start.settings.is_evaluation):
                     named_run = run._replace(client_names=list(client_indices), successor=command)
                     named_run = named_run if command.settings.is_evaluation else None
                 elif run and run_id:
                     run = run._replace(client_names=list(client_indices), successor=command)
                     if run.start.run_id.hex() == run_id.lower():
+                        if ledger_run_ids is not None:
+                            ledger_run_ids.update(_iterate_run_ids(entries))
                         return run
                     if run.start.settings.name == run_id:
                         named_run = run
@@ -232,3 +239,8 @@ def extract_run(entries: Iterable[Entry], run_id: str | None, findings: Findings
         example = prefix_matches[1].start.run_id.hex()
         raise GpslError(f"the ids of several runs start with {run_id}, such as {example}")
     return prefix_matches[0]
+
+
+def _iterate_run_ids(entries: Iterable[Entry]) -> Iterator[str]:
+    decoded = (commands.decode_record(entry.payload).command for entry in entries if entry.payload)
+    return (command.run_id.hex() for command in decoded if isinstance(command, StartRun))
