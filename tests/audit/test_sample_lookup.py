@@ -1,13 +1,15 @@
 """The lookup answers from what has committed, and names the evidence that it lacks."""
 
+import os
 import shutil
 
 import numpy as np
 import pytest
 
 from gpsl.audit.sample_lookup import find_sample_uses, format_lookup
+from gpsl.client.records import write_invalidated_range
 from gpsl.ledger.chain import LINK_BYTES, MAGIC
-from gpsl.ledger.commands import PositionRange, PositionSet
+from gpsl.ledger.commands import InvalidatedWindowRange, PositionRange, PositionSet
 from gpsl.protocol.stored_rows import RowProgress
 from tests.audit.recorded_run import RecordedRun
 from tests.client.test_recheck import upload_epoch
@@ -113,3 +115,21 @@ def test_withdrawal_before_the_next_report_does_not_deny_a_use(tmp_path):
     upload_ranks(worker, allocation, range(8, 16))
     text = format_lookup(look_up_index(tmp_path, indices[TRAINED_RANK]))
     assert "a later step may have used it before its row was withdrawn" in text
+
+
+def test_withdrawal_is_durable(tmp_path, monkeypatch):
+    synced_names = []
+    monkeypatch.setattr(os, "fsync", lambda descriptor: synced_names.extend(os.listdir(descriptor)))
+    write_invalidated_range(tmp_path, InvalidatedWindowRange(2, 3, 1))
+    assert synced_names == ["withdrawal-2-3-1"]
+
+
+@pytest.mark.xfail(strict=True, reason="a new session gets its links before its withdrawals")
+def test_links_without_their_withdrawal_show_no_use(tmp_path):
+    run = RecordedRun([40, 40], 8, window_steps=1).commit_windows(2)
+    run.load_window()
+    index = int(np.frombuffer(run.records[1][-1].indices, "<u4")[0])
+    run.depart_client(1)
+    run.attempt -= 1  # The attempt continues.
+    run.commit_windows().write_files(tmp_path)
+    assert not find_sample_uses(str(index), tmp_path, tmp_path / "records" / "clinic-1").is_trained

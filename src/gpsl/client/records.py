@@ -183,6 +183,7 @@ def read_previous_run_ids(run_directory: Path) -> list[str]:
 
 def write_invalidated_range(run_directory: Path, invalidated_range: InvalidatedWindowRange) -> None:
     (run_directory / "withdrawal-{}-{}-{}".format(*msgspec.structs.astuple(invalidated_range))).touch()
+    LocalFileSystem(run_directory).sync("")  # With a synced chain alone, the window's record counts as used.
 
 
 def read_invalidated_ranges(run_directory: Path) -> list[InvalidatedWindowRange]:
