@@ -76,8 +76,13 @@ def override_recovery(
     replica: Annotated[int, typer.Option(min=0, metavar="N", help="The recovering replica's id.")],
     bundle: OperatorBundleOption,
     is_confirmed: Annotated[bool, typer.Option("--yes", help="Do not ask for confirmation.")] = False,
+    accepted_loss_id: Annotated[
+        str,
+        typer.Option("--accept-loss", metavar="LOSS", help="Discard the commits that a refusal has named."),
+    ] = "",
 ) -> None:
     """Let a restarted replica vote without hearing from the unreachable ones. This can lose commits."""
+    from gpsl.deployment.recovery_override import collect_evidence, find_proven_losses
     from gpsl.processes import run_event_loop
     from gpsl.protocol import operator_messages as api
 
@@ -96,8 +101,19 @@ def override_recovery(
     )
     if not is_confirmed:
         typer.confirm(f"Override the recovery of replica {replica}?", abort=True)
+    reports = run_event_loop(collect_evidence(operator))
+    client_count = len({name for report in reports for name in report.client_heads})
+    print_lines(f"Clients that have reported their last commit: {client_count}.")
+    losses = find_proven_losses(reports) if any(report.is_recovering for report in reports) else []
+    loss_id = ",".join(loss.loss_id for loss in losses)
+    loss_description = "; ".join(loss.description for loss in losses)
+    if losses and accepted_loss_id != loss_id:
+        raise GpslError(
+            f"the override would discard {loss_description}. Start the replica that has them. If it is lost "
+            f"for good, repeat this command with `--accept-loss {loss_id}`"
+        )
     try:
-        run_event_loop(operator.call_replica(replica, api.OverrideRecovery()))
+        run_event_loop(operator.call_replica(replica, api.OverrideRecovery(loss_description)))
     except OSError as error:
         raise GpslError(f"replica {replica} is unreachable: {str(error) or 'no answer'}") from error
     print_lines(f"Replica {replica} now recovers from the reachable replicas only.")

@@ -1,15 +1,43 @@
 """A client's segments of a run's chain, as files in that run's records directory."""
 
+import contextlib
 import functools
 import os
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 
-from gpsl.ledger.chain import ChainFile, ChainPrefix, encode_header
+from gpsl.client.connection.chain import HEAD_NAME, HISTORY_NAME
+from gpsl.ledger.chain import ChainError, ChainFile, ChainPrefix, count_valid_links, encode_header, read_link
+from gpsl.protocol.chain_messages import ChainHead
 from gpsl.storage.files import LocalFileSystem, create_directory, replace_file
 
 _sync_thread = ThreadPoolExecutor(1, "chain-sync")
+
+
+def read_chain_head(records_directory: Path) -> ChainHead | None:
+    """Return the last intact link of the run whose chain was written last, or None if none is readable."""
+    heads = []
+    with contextlib.suppress(OSError):
+        for path in records_directory.glob("*/chain*"):
+            with contextlib.suppress(OSError, ValueError, ChainError):
+                if path.name in (HISTORY_NAME, HEAD_NAME) and (head := _read_last_link(path)):
+                    heads.append((path.stat().st_mtime_ns, head))
+    if not heads:
+        return None
+    run_id = max(heads, key=lambda item: item[0])[1].run_id
+    return max((head for _, head in heads if head.run_id == run_id), key=lambda head: head.step_count)
+
+
+def _read_last_link(path: Path) -> ChainHead | None:
+    file, run_id = ChainFile(path), bytes.fromhex(path.parent.name)
+    first_index, first_hash = file.prefix.link_count, file.prefix.chain_hash or run_id
+    for index in reversed(range(first_index, file.get_link_count())):
+        previous_hash = read_link(file, index - 1).chain_hash if index > first_index else first_hash
+        if count_valid_links(previous_hash, file.read_links(index, 1)):
+            link = read_link(file, index)
+            return ChainHead(run_id, link.completed_steps, link.chain_hash)
+    return None
 
 
 class _ConcurrentlySyncedFile(ChainFile):

@@ -148,6 +148,8 @@ class ConsensusStatus(Message):
     """The delivered entries belong to another history than the cluster's."""
     is_replaying: bool = False
     """More than `Limits.max_unapplied_entries` committed entries have yet to be delivered."""
+    gap_commit_index: int = 0
+    """While the log has a gap, the highest commit index that this replica has recorded."""
 
     @property
     def is_current(self) -> bool:

@@ -14,6 +14,14 @@ from gpsl.transport.framing import Message
 Hashes = list[Annotated[bytes, Meta(min_length=32, max_length=32)]]
 
 
+class ChainHead(msgspec.Struct, array_like=True, frozen=True):
+    """The last link that a client has stored. It proves the commit of `step_count` steps."""
+
+    run_id: Annotated[bytes, Meta(max_length=64)]
+    step_count: Annotated[int, Meta(ge=0)]
+    chain_hash: Annotated[bytes, Meta(max_length=32)]
+
+
 class ConsistencyProof(Message, tag="ConsistencyProof"):
     """The tree of `block_count` leaves extends the session's. The next `ChainUpdate` follows it."""
 

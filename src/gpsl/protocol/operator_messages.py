@@ -16,6 +16,7 @@ from gpsl.ledger.early_stopping import EarlyStopping
 from gpsl.ledger.epoch_loss import EpochLoss
 from gpsl.ledger.run_state import Checkpoint
 from gpsl.ledger.state import PastRun
+from gpsl.protocol.chain_messages import ChainHead
 from gpsl.protocol.client_messages import MAX_PART_BYTES, Heartbeat, Hello, Refusal, RevocationUpdate
 from gpsl.schedule.speed import Speed
 from gpsl.settings import (
@@ -222,7 +223,35 @@ class WaitForStep(Message, tag="WaitForStep"):
 
 
 class OverrideRecovery(Message, tag="OverrideRecovery"):
-    pass
+    accepted_loss: str = ""
+    """The proven commits that the operator has agreed to discard."""
+
+
+class ReadCommitEvidence(Message, tag="ReadCommitEvidence"):
+    """Any replica answers with `CommitEvidence`."""
+
+
+class LogContents(msgspec.Struct):
+    """The readable part of a replica's log. The dicts are by run id."""
+
+    last_index: int = 0
+    ended_run_ids: list[bytes] = []
+    """The runs after which another has started."""
+    committed_steps: dict[bytes, int] = {}
+    logged_steps: dict[bytes, int] = {}
+    """With those whose commit the replica does not know of."""
+    later_chain_hashes: list[bytes] = []
+    """The chain hashes of the links after `committed_steps`."""
+
+
+class CommitEvidence(Message, tag="CommitEvidence"):
+    log: LogContents
+    commit_index: int
+    """The highest that the replica knows of. It exceeds `log.last_index` if records are damaged."""
+    client_heads: dict[str, ChainHead]
+    """By name, from each client's last connection to this replica's process."""
+    uptime_s: float
+    is_recovering: bool
 
 
 class ReadLedger(Message, tag="ReadLedger"):
@@ -417,8 +446,11 @@ ChangeRequest = (
     | AcceptBuild
 )
 ReadRequest = ListClients | ListRuns | ReadLastState | ReadLedger | ReadBlob
-OperatorRequest = GetStatus | WaitForStep | OverrideRecovery | ChangeReplicas | ReadRequest | ChangeRequest
-OperatorReply = Done | Failed | NotLeader | ReplicaStatus | ClientList | RunList | LedgerPage | Blob
+RecoveryRequest = OverrideRecovery | ReadCommitEvidence
+OperatorRequest = GetStatus | WaitForStep | RecoveryRequest | ChangeReplicas | ReadRequest | ChangeRequest
+OperatorReply = (
+    Done | Failed | NotLeader | ReplicaStatus | ClientList | RunList | LedgerPage | Blob | CommitEvidence
+)
 FromOperator = Hello | Heartbeat | BlobPart | ArchiveEnd | OperatorRequest | UnknownMessage
 ToOperator = Heartbeat | Refusal | RevocationUpdate | BlobPart | OperatorReply | UnknownMessage
 

@@ -202,7 +202,7 @@ class _ReplicaProcess:
     def read_task_file(self, path: str) -> bytes:
         return Path(path).read_bytes()
 
-    def read_entries(self, first_index: int, last_index: int) -> Iterator[Entry]:
+    def read_entries(self, first_index: int, last_index: int | None) -> Iterator[Entry]:
         return read_entries(self._files.consensus_directory, first_index, last_index)
 
     def write_links(self, run_id: bytes, first_index: int, links: bytes) -> None:

@@ -127,6 +127,7 @@ class Startup:
         if (problem := self._describe_problem()) != self._problem:
             self._problem = problem
             status = ConsensusStatus("recovering", 0, None, problem, problem == DIVERGENCE_PROBLEM)
+            status.gap_commit_index = self._gap.commit_index if self._gap else 0
             self._application.send_output(status)
 
     def _continue_loading(self) -> None:

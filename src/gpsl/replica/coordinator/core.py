@@ -87,6 +87,7 @@ class Coordinator:
         self._initial_roster = initial_roster
         self._environment = environment
         self._is_roster_stale = True
+        self._has_recovered = False
         self._was_evaluating = False
         self._client_hours = ClientHours()
         self._policies = PolicyRecorder(state)
@@ -156,6 +157,8 @@ class Coordinator:
                 self.leadership.client_profiles[event.client] = event
                 if event.policy:
                     self._policies.add_policy(event.client, event.policy)
+            elif isinstance(event, local.ChainHeadReported):
+                self.operator_requests.client_heads[event.client_name] = event.head
             elif isinstance(event, local.RevocationsReported):
                 self._handle_reported_revocations(event.revocations)
             else:
@@ -218,7 +221,8 @@ class Coordinator:
             settings = run.settings if run else RunSettings()
             revocations = tuple(self.state.revocations[-MAX_SIGNED_REVOCATIONS:])
             clients = self.certificates.get_clients(self.state)
-            roster = local.Roster(clients, settings.cluster.departure_timeout_s, self.replicas, revocations)
+            replicas = self.replicas if self._has_recovered else None
+            roster = local.Roster(clients, settings.cluster.departure_timeout_s, replicas, revocations)
             roster.is_current = self.consensus_status.is_current
             broadcast_command(self._environment, roster)
             self.certificates.store_revocations(revocations)
@@ -352,6 +356,8 @@ class Coordinator:
             logger.info("%s in term %d%s", output.role, output.term, output.problem and f": {output.problem}")
         if self.state.clients and output.is_current != self.consensus_status.is_current:
             self._is_roster_stale = True  # An empty roster refuses nobody.
+        if output.role != "recovering" and not self._has_recovered:
+            self._has_recovered = self._is_roster_stale = True
         self.consensus_status = output
         if self.leadership.proposer and (
             output.role != "leader" or output.term != self.leadership.proposer.term

@@ -38,7 +38,7 @@ from gpsl.replica.gateway.warm_up import WarmUpQueue
 from gpsl.replica.gateway.window_relay import WindowRelay
 from gpsl.replica.gateway.windows import InvalidReplyError
 from gpsl.replica.messages import gateway_messages as local
-from gpsl.replica.messages.copy_messages import CopyRequest
+from gpsl.replica.messages.copy_messages import MAX_INVENTORY_BYTES, CopyRequest
 from gpsl.replica.messages.store_messages import StoreCommand
 from gpsl.source_code import describe_code_difference
 from gpsl.transport.arena import SharedMemory
@@ -106,6 +106,8 @@ class Gateway:
         flow = Flow(self._pacer, channel) if self._pacer and is_remote else None
         peer = Peer(next(self._connection_ids), identity, certificate, expires_at, channel, flow)
         self._peers[peer.connection_id] = peer
+        if peer.is_member(self._roster.replicas):
+            channel.set_max_frame_bytes(MAX_INVENTORY_BYTES)
         return peer
 
     def remove_peer(self, peer: Peer, frame_error: str | None = None) -> None:
@@ -362,6 +364,10 @@ class Gateway:
             self._store.peers.replicas = roster.replicas
         self._client_indices = {client.name: index for index, client in enumerate(roster.clients)}
         for peer in list(self._peers.values()):
+            if peer.is_member(roster.replicas):
+                peer.channel.set_max_frame_bytes(MAX_INVENTORY_BYTES)
+            elif peer.is_member(previous_replicas):
+                self._abort_peer(peer)
             if peer.client is not None and roster.replicas != previous_replicas:
                 peer.channel.send(wire.Admission(peer.client, roster.replicas))
                 if peer.is_silent:  # The client would take that message for a working connection.
@@ -387,6 +393,8 @@ class Gateway:
         else:
             peer.hello = msgspec.structs.replace(message, revocations=None)
             peer.reported_revocations = message.revocations
+            if message.chain_head and peer.identity.role == "client":
+                self._emit(local.ChainHeadReported(peer.identity.name, message.chain_head))
             self._admit_peer(peer)
 
     def _admit_peer(self, peer: Peer) -> None:

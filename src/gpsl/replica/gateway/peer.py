@@ -8,6 +8,7 @@ from typing import Protocol
 
 import msgspec
 
+from gpsl.consensus.replica_set import ReplicaSet
 from gpsl.ledger.commands import Revocation
 from gpsl.protocol import client_messages as wire
 from gpsl.protocol.signed_revocations import SignedRevocations
@@ -88,6 +89,10 @@ class Peer:
     def is_silent(self) -> bool:
         """Sending to such a peer would keep it from noticing a one-way failure and reconnecting."""
         return self.silence.get_duration(self.channel.received_bytes) >= wire.SILENT_HEARTBEAT_LIMIT
+
+    def is_member(self, replicas: ReplicaSet | None) -> bool:
+        member_names = map(str, replicas.addresses if replicas else ())
+        return self.identity.role == "replica" and self.identity.name in member_names
 
     def measure_upload(self) -> bool:
         """Return whether one reply has been arriving ever since the last call.

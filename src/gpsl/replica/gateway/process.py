@@ -28,7 +28,7 @@ from gpsl.replica.gateway.store.blocks import BlockStorage
 from gpsl.replica.gateway.store.dialing import PeerDialer
 from gpsl.replica.gateway.store.disk_thread import DiskThread
 from gpsl.replica.messages import gateway_messages as local
-from gpsl.replica.messages.copy_messages import MAX_INVENTORY_BYTES, CopyRequest
+from gpsl.replica.messages.copy_messages import CopyRequest
 from gpsl.storage.blobs import read_blob_range
 from gpsl.storage.sparse_files import DiskFiles, MemoryFiles
 from gpsl.transport.arena import Arena
@@ -152,7 +152,6 @@ def _accept_connection(
             ).handle_message
         elif identity.role == "replica":
             connection.decoder = _replica_decoder
-            connection.set_max_frame_bytes(MAX_INVENTORY_BYTES)
         else:
             connection.set_codec(FrameCodec(budget, follows_peer=True))
 

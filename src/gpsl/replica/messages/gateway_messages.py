@@ -8,6 +8,7 @@ from gpsl.consensus.replica_set import ReplicaSet
 from gpsl.ledger.commands import Allocation, ClientActivity, DeclaredPolicy, Revocation
 from gpsl.ledger.state import ClientEntry
 from gpsl.protocol import client_messages as wire
+from gpsl.protocol.chain_messages import ChainHead
 from gpsl.protocol.fixed_point import GradientFormat
 from gpsl.protocol.operator_messages import OperatorReply, OperatorRequest, StartRun
 from gpsl.replica.messages.store_messages import StoreCommand, StoreEvent
@@ -22,6 +23,7 @@ class Roster(Message):
     clients: list[ClientEntry]
     departure_timeout_s: float
     replicas: ReplicaSet | None = None
+    """None until this replica has recovered. Its bundle or its disk may list a removed replica."""
     revocations: tuple[Revocation, ...] = ()
     """The latest committed ones, oldest first."""
     is_current: bool = True
@@ -266,6 +268,13 @@ class ClientProfile(Message):
     """None if the client's protocol version is not supported."""
 
 
+class ChainHeadReported(Message):
+    """From a client's `Hello`. An empty replica has no roster, and so no index for the client."""
+
+    client_name: str
+    head: ChainHead
+
+
 class RevocationsReported(Message):
     """A peer has these with a replica's valid signature, and the `Roster` lacks them."""
 
@@ -324,6 +333,7 @@ GatewayEvent = (
     SessionEvent
     | CertificateInUse
     | ClientProfile
+    | ChainHeadReported
     | RevocationsReported
     | HeardClients
     | BarrierPassed

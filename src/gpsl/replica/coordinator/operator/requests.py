@@ -14,12 +14,14 @@ from gpsl.errors import GpslError
 from gpsl.ledger.run_state import RunState
 from gpsl.ledger.state import ClusterState
 from gpsl.protocol import operator_messages as api
+from gpsl.protocol.chain_messages import ChainHead
 from gpsl.replica.coordinator.environment import Environment
 from gpsl.replica.coordinator.health.processes import HealthMonitor
 from gpsl.replica.coordinator.leadership import Leadership
 from gpsl.replica.coordinator.membership.certificates import CertificateTracker
 from gpsl.replica.coordinator.membership.client_hours import check_requested_hours
 from gpsl.replica.coordinator.operator import status
+from gpsl.replica.coordinator.operator.commit_evidence import summarize_log
 from gpsl.replica.coordinator.operator.operations import (
     propose_change,
 )
@@ -57,6 +59,8 @@ class OperatorRequests:
         self, replica: Replica, environment: Environment, leadership: Leadership, task: TaskPreparation
     ) -> None:
         self.reads = ReadBarrier(environment)
+        self.client_heads: dict[str, ChainHead] = {}
+        self._start_time = environment.get_time()
         self._replica = replica
         self._environment = environment
         self._leadership = leadership
@@ -113,9 +117,12 @@ class OperatorRequests:
             elif isinstance(request, api.OverrideRecovery):
                 if self._replica.consensus_status.role != "recovering":
                     raise GpslError(f"replica {self._replica.replica_id} is not recovering")
-                logger.warning("operator %r overrides recovery", operator)
+                loss = request.accepted_loss and f", and accepts the loss of {request.accepted_loss}"
+                event_logger.warning("operator %r overrides recovery%s", operator, loss)
                 self._environment.send_to_consensus(consensus.OverrideRecovery())
                 self._reply(requester, api.Done())
+            elif isinstance(request, api.ReadCommitEvidence):
+                self._reply(requester, self._collect_evidence())
             elif isinstance(request, api.ReadLedger):
                 self._reply(requester, self._read_ledger(request))
             elif proposer is None:
@@ -180,6 +187,17 @@ class OperatorRequests:
     def _confirm_change(self, requester: _Requester) -> None:
         if requester in self._awaiting_commit:
             self._reply(requester, api.Done())
+
+    def _collect_evidence(self) -> api.CommitEvidence:
+        state, consensus_status = self._replica.state, self._replica.consensus_status
+        if consensus_status.has_diverged:  # No other replica will copy its log.
+            log, commit_index = api.LogContents(), 0
+        else:
+            log = summarize_log(state, self._environment)
+            commit_index = max(state.applied_index, consensus_status.gap_commit_index)
+        uptime_s = self._environment.get_time() - self._start_time
+        is_recovering = consensus_status.role == "recovering"
+        return api.CommitEvidence(log, commit_index, dict(self.client_heads), uptime_s, is_recovering)
 
     def _read_ledger(self, request: api.ReadLedger) -> api.LedgerPage:
         """A failed read starts a repair. Meanwhile the operator reads from another replica."""

@@ -90,8 +90,7 @@ class PeerLinks:
             link.handle_close()
 
     def handle_request(self, peer: Peer, request: CopyRequest) -> None:
-        member_names = map(str, self.replicas.addresses if self.replicas else ())
-        if peer.identity.role != "replica" or peer.identity.name not in member_names:
+        if not peer.is_member(self.replicas):
             peer.channel.abort()
         elif isinstance(request, InventoryUpdate):
             self._emit(local.InventoryReceived(int(peer.identity.name), request.payload))

@@ -1,0 +1,15 @@
+# An override discarded steps that a connected client could prove
+
+**Case:** `override_discards_steps_of_connected_client`, found by an independent test of the consensus. Both overrides exited with 0, and 15 confirmed steps became 5.
+
+**Cause.** The command printed the same warning whether or not anything would be lost. No replica knew the clients' chains before it led.
+
+**Fix.** A client's `Hello` has its last stored link. The command collects those, and each reachable replica's log and recorded commit index, and refuses if a proven commit is in no log.
+It names the steps and the client. `--accept-loss` must repeat exactly that loss, and the replica logs it with the operator's name.
+Entries whose commit a follower has not learned count as present if their chain hash is the client's. Otherwise the commonest override, after a leader's death under load, would report a false loss.
+
+**Not done.** The accepted loss is in the replica's event log, and not in the ledger. Clients of 0.5.0 and offline ones report nothing. The check is the command's, at one moment: the replica does not repeat it before it votes.
+
+**Tests.** `tests/deployment/test_recovery_override.py`.
+
+**Cost (not measured).** The command waits until each recovering replica has run for 10 s. A client reads two links of each stored run when it connects. The protocol gains one field of `Hello` and one operator request.
