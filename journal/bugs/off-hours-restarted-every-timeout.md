@@ -13,6 +13,9 @@ Cases `off_hours_restart_timeout` and `run_hours_restart_evaluation`, found by i
 - The drop guard remembers that it held the run. If most clients come back with the next period, the last ones get a new timeout.
 - Each period awaits a departed client again, since it may start with the hours. Once it has been silent for a whole timeout, that wait is at most 300 s.
 
+**Failed attempt.** At first, any reply cancelled the wait of earlier periods. A sweep of random faults found a client with NaN gradients that never timed out, because it answered the forward request of each period.
+Rows for a window that the client has already answered no longer cancel that wait.
+
 **Rejected.** Treating the end of a period as a failover restarts expired timers, so the drop guard would report its loss only on every third night.
 
 **Test.** tests/simulations/cluster/test_run_hours.py, and the last two tests of tests/replica/coordinator/test_timeouts.py.

@@ -1,6 +1,7 @@
 """Every wait continues after the off hours, so it ends even if each period is shorter than the timeout."""
 
 import dataclasses
+import itertools
 import math
 import time
 from unittest import mock
@@ -77,8 +78,15 @@ def hang_client(_, client):
     client.defect = "hang"
 
 
-@pytest.mark.parametrize("inject_fault", [kill_client, hang_client])
-@pytest.mark.parametrize("has_store", [False, True])
+def corrupt_gradients(_, client):
+    fail_permanently(client)
+    client.defect = "NaN gradient"
+
+
+@pytest.mark.parametrize(
+    ("inject_fault", "has_store"),
+    [*itertools.product([kill_client, hang_client], [False, True]), (corrupt_gradients, False)],
+)
 def test_failed_client_departs_after_one_timeout_of_training_hours(inject_fault, has_store):
     if has_store:
         with freeze_client_half():

@@ -21,9 +21,11 @@ def handle_session_event(leader: RunLeader, gateway: int, event: local.SessionEv
     match event:
         case local.ForwardResult():
             if leader.pipeline and (window := leader.pipeline.add_rows(event)):
+                timers.record_rows(event.client, window.spec.window)
                 _record_reply(leader, window, event.client)
         case local.BackwardResult():
             if leader.pipeline and (window := leader.pipeline.add_gradient(event, gateway)):
+                timers.record_progress(event.client)
                 _record_reply(leader, window, event.client)
                 leader.membership.problems.pop(event.client, None)
                 if event.checksums != window.rows.checksums[event.client]:
@@ -58,7 +60,6 @@ def handle_session_event(leader: RunLeader, gateway: int, event: local.SessionEv
 
 
 def _record_reply(leader: RunLeader, window: Window, client: int) -> None:
-    leader.membership.timers.record_progress(client)
     duration_s = leader.environment.get_time() - window.phase_started_at
     leader.speed_meter.clients.add_reply(
         window.spec.window, client, window.rows.count_rows(client), duration_s

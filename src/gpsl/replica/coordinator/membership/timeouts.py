@@ -7,6 +7,7 @@ Rules:
 - The timers of a client do not run outside its own hours.
 - No timer runs outside the run's hours, and each continues afterwards. Their end discards the open requests,
   so a client that has replied during them keeps only the part of its wait in which it was silent.
+  Rows that it sends again for the same window do not cancel the wait of earlier periods.
 - A failover restarts a timer that the client has reset during the ending term.
 - The next leader inherits any other timer, so failovers cannot postpone a departure for ever. The client
   keeps half of the time that it had left when the ending term began, to reconnect and to start again.
@@ -103,6 +104,8 @@ class ClientTimers:
         self._excluded_load_s = dict(inherited.excluded_load_s) if inherited else {}
         self._revocable_load_s: dict[int, float] = {}
         """What has been excluded since a client's problem, which it has not overcome yet."""
+        self._answered_windows: dict[int, int] = {}
+        """The highest window whose rows each client has sent."""
         self._begin_term(inherited or RecordTimers())
 
     def record_contact(self, client: int) -> None:
@@ -110,10 +113,16 @@ class ClientTimers:
         self._silence.start_times[client] = self._elapsed_s
 
     def record_progress(self, client: int) -> None:
-        self.record_contact(client)
+        self._restart_wait(client)
         self._waits.reset_timer(client)
-        self._excluded_load_s.pop(client, None)
-        self._revocable_load_s.pop(client, None)
+
+    def record_rows(self, client: int, window: int) -> None:
+        """A client that fails only its backward pass answers the forward request of each new attempt."""
+        if window > self._answered_windows.get(client, -1):
+            self._answered_windows[client] = window
+            self.record_progress(client)
+        else:
+            self._restart_wait(client)
 
     def record_load(self, client: int, duration_s: float, timeout_s: float) -> None:
         self.record_contact(client)
@@ -228,6 +237,13 @@ class ClientTimers:
             proposer.propose(record)
         if is_due:
             self._next_record_at += max(MIN_RECORD_INTERVAL_S, RECORD_INTERVAL_FRACTION * self._elapsed_s)
+
+    def _restart_wait(self, client: int) -> None:
+        """The inherited time stays."""
+        self.record_contact(client)
+        self._waits.start_times.pop(client, None)
+        self._excluded_load_s.pop(client, None)
+        self._revocable_load_s.pop(client, None)
 
     def _begin_term(self, inherited: RecordTimers) -> None:
         self._elapsed_s, self._next_record_at = 0.0, MIN_RECORD_INTERVAL_S
