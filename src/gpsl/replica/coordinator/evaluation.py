@@ -39,6 +39,7 @@ from gpsl.replica.coordinator.environment import Environment
 from gpsl.replica.coordinator.epoch.inventory import build_split_context
 from gpsl.replica.coordinator.membership.drop_guard import ALLOWED_UNREADABLE_SAMPLES
 from gpsl.replica.coordinator.membership.sessions import Sessions
+from gpsl.replica.coordinator.membership.transfer_attempts import TransferAttempts
 from gpsl.replica.coordinator.prefetch.validation_streams import ValidationReader
 from gpsl.replica.coordinator.validation_requests import ValidationRequests
 from gpsl.replica.messages import trainer_messages as trainer
@@ -103,6 +104,7 @@ class Evaluation:
         self._requests = ValidationRequests(run, self._layout, len(members), sessions)
         self._reader, self._allows_disk = reader, allows_disk
         self._is_revoked = is_revoked
+        self._transfers = TransferAttempts()
         self._suspended_at: float | None = None
         self._suspended_s = 0.0
         self._weights_digest = b""
@@ -164,8 +166,12 @@ class Evaluation:
             self._failure_times.pop(client, None)
             self.request_rows(client)
 
+    def handle_session_opened(self, client: int) -> None:
+        self._transfers.handle_session_opened(client)
+        self.request_rows(client)
+
     def record_transfer(self, client: int) -> None:
-        if self._is_awaited(client):
+        if self._is_awaited(client) and self._transfers.record_transfer(client):
             self._last_progress_at = self._get_time()
 
     def expects_reply(self, client: int, reply: ValidationReply) -> bool:
@@ -193,6 +199,7 @@ class Evaluation:
             return problem
         self._failure_times.pop(client, None)
         self._last_progress_at = self._get_time()
+        self._transfers.record_reply(client)
         self._next_rows[client] += max_rows
         self._total_rows[client] = reply.total_rows
         self._unreadable_counts[client] += unreadable_count

@@ -39,7 +39,8 @@ def handle_session_event(leader: RunLeader, gateway: int, event: local.SessionEv
             for client in event.clients:
                 timers.record_contact(client)
             for client in event.queued_clients:
-                timers.exclude_wait(client, event.interval_s)
+                if timers.transfers.record_transfer(client):
+                    timers.exclude_wait(client, event.interval_s)
                 if leader.evaluation and not leader.pipeline:
                     leader.evaluation.record_transfer(client)
         case local.ClientTraffic():
@@ -72,6 +73,7 @@ def _open_session(leader: RunLeader, gateway: int, event: local.SessionOpened) -
     is_new_process = leader.arbiter.is_new_process(client, event.process_id)
     if not leader.arbiter.admit_session(client, gateway, event.process_id, event.refusal_age_s):
         return
+    leader.membership.timers.transfers.handle_session_opened(client)
     record_policy(leader.proposer, client, event.policy)
     if leader.membership.problems.get(client, "").startswith(CODE_MISMATCH):
         del leader.membership.problems[client]
@@ -93,7 +95,7 @@ def _open_session(leader: RunLeader, gateway: int, event: local.SessionOpened) -
         leader.changes.seals.repeat_requests(client, leader.pipeline)
     leader.opener.handle_session_opened(client, is_new_process)
     if leader.evaluation:
-        leader.evaluation.request_rows(client)
+        leader.evaluation.handle_session_opened(client)
 
 
 def _has_masks_in_flight(leader: RunLeader, client: int) -> bool:

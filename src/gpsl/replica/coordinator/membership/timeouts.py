@@ -19,6 +19,7 @@ from typing import Literal, NamedTuple
 
 from gpsl.ledger.commands import RecordTimers
 from gpsl.protocol.client_messages import get_heartbeat_interval_s
+from gpsl.replica.coordinator.membership.transfer_attempts import TransferAttempts
 from gpsl.replica.coordinator.proposer import Proposer
 
 MAX_TICK_FRACTION = 0.01
@@ -100,6 +101,7 @@ class ClientTimers:
         self.time_since_pause_s = math.inf
         """The time since the last pause of the leader in which clients may have closed their connections."""
         self.suspended_clients: Iterable[int] = ()
+        self.transfers = TransferAttempts()
         self._last_tick = now
         self._excluded_load_s = dict(inherited.excluded_load_s) if inherited else {}
         self._revocable_load_s: dict[int, float] = {}
@@ -241,6 +243,7 @@ class ClientTimers:
     def _restart_wait(self, client: int) -> None:
         """The inherited time stays."""
         self.record_contact(client)
+        self.transfers.record_reply(client)
         self._waits.start_times.pop(client, None)
         self._excluded_load_s.pop(client, None)
         self._revocable_load_s.pop(client, None)
