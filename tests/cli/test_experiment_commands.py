@@ -1,14 +1,11 @@
 """What `gpsl evaluate`, `run list`, `run wait`, `run metrics` and `run delete` tell and protect."""
 
 import json
-import sys
 from unittest import mock
 
 import pytest
-import typer
 
 from gpsl.cli import run_wait
-from gpsl.cli.evaluate import confirm_loss_of_continuation
 from gpsl.errors import GpslError
 from gpsl.ledger.commands import RecordEvaluation, StartRun
 from gpsl.ledger.run_state import RunState
@@ -40,6 +37,7 @@ class FakeOperator:
     def run_command(self, *arguments, exit_code=0):
         with (
             mock.patch("gpsl.cli.run_list.load_operator", return_value=self),
+            mock.patch("gpsl.cli.run.load_operator", return_value=self),
             mock.patch("gpsl.cli.metrics.load_operator", return_value=self),
             mock.patch("gpsl.cli.metrics.fetch_clients", return_value={}),
         ):
@@ -58,29 +56,10 @@ def add_failing_client(status):
     )
 
 
-def test_evaluation_warns_only_after_a_run_that_can_continue(capsys):
-    (stopped := FakeOperator(TRAINING)).status.run.is_stopped = True
-    for operator in (
-        stopped,
-        FakeOperator(TRAINING, EVALUATION),
-        FakeOperator(TRAINING, queued_runs=[EVALUATION]),
-    ):
-        confirm_loss_of_continuation(operator, False)
-    assert capsys.readouterr().err == ""
-    for operator in (FakeOperator(TRAINING), FakeOperator(EVALUATION, queued_runs=[TRAINING])):
-        confirm_loss_of_continuation(operator, False)
-        assert f"can no longer extend run {'bb' * 16} (first)" in capsys.readouterr().err
-
-
-def test_evaluation_asks_in_a_terminal_unless_it_is_confirmed():
-    with (
-        mock.patch.object(sys, "stdin"),
-        mock.patch.object(sys.stderr, "isatty", return_value=True),
-        mock.patch.object(typer, "confirm", side_effect=typer.Abort),
-    ):
-        confirm_loss_of_continuation(FakeOperator(TRAINING), True)
-        with pytest.raises(typer.Abort):
-            confirm_loss_of_continuation(FakeOperator(TRAINING), False)
+def test_continuation_names_the_trained_run_after_an_evaluation():
+    for runs, expected_id in (([TRAINING], None), ([TRAINING, EVALUATION], TRAINING.run_id.hex())):
+        (operator := FakeOperator(*runs)).run_command("continue", "--epochs", 2)
+        assert isinstance(request := operator.requests[-2], api.ContinueRun) and request.run_id == expected_id
 
 
 def test_continuation_after_an_evaluation_names_the_cause():

@@ -6,6 +6,7 @@ import pytest
 from safetensors.numpy import load_file
 
 from gpsl.cli import run_start
+from gpsl.cli.run_package import SIGNING_TIME_FILE_NAME
 from tests.cli.harness import Deployment, run_gpsl, run_gpsl_process, wait_until
 from tests.deployment.test_task_delivery import LARGE_FILE, list_extracted_files, wait_for_problem
 from tests.model.task_files import write_files
@@ -209,6 +210,16 @@ def test_two_tasks_are_delivered_approved_queued_trained_compared_and_evaluated(
         assert (result["metrics"], result["clients"]) == (expected["metrics"], expected["clients"])
         assert [client["name"] for client in result["clients"]] == CLINICS and result["step"] == 0
 
+        # The trained run continues after its evaluation, unless the leader hides a later training run.
+        time_path = fleet.bundles / "operator" / SIGNING_TIME_FILE_NAME
+        time_path.write_text(str(int(signing_time := time_path.read_text()) + 1))
+        assert "suspect the leader" in run_operator("run", "continue", "--epochs", 3, exit_code=1).stderr
+        time_path.write_text(signing_time)
+        run_operator("run", "continue", "--epochs", 3)
+        assert "finished, step 32" in run_operator("run", "wait").stdout
+        audit = "audit", "--records", tmp_path / "records"
+        assert fleet.read_json(*audit, "--run", result["run_id"])["committed_steps"] == 0
+
         run_operator("run", "files", "--run", "baseline", "--output-dir", tmp_path / "copy")
         assert (tmp_path / "copy" / "first.bin").read_bytes() == LARGE_FILE
         run_operator("run", "delete", "baseline")
@@ -216,7 +227,7 @@ def test_two_tasks_are_delivered_approved_queued_trained_compared_and_evaluated(
             "was deleted"
             in run_operator("export", "--run", "baseline", "--output", weights_path, exit_code=1).stderr
         )
-        audit = "audit", "--records", tmp_path / "records"
-        assert fleet.read_json(*audit)["run_id"] == expected["run_id"]
+        audit_result = fleet.read_json(*audit)
+        assert (audit_result["run_id"], audit_result["committed_steps"]) == (expected["run_id"], 32)
         run_operator(*audit, "--run-id", "baseline")
         wait_until(lambda: list_extracted_files(fleet, killed_replica) == ["second.bin", "second.py"])

@@ -15,7 +15,6 @@ from gpsl.cli.common import (
     OverridesOption,
     TimeoutOption,
     call_leader,
-    format_run_label,
     load_operator,
     print_lines,
     select_run,
@@ -49,9 +48,7 @@ def run_evaluate(
     task_dir: TaskDirectoryOption = None,
     example_data: ExampleDataOption = None,
     check: CheckOption = True,
-    is_confirmed: Annotated[
-        bool, typer.Option("--yes", help="Do not ask before the previous run loses `gpsl run continue`.")
-    ] = False,
+    is_confirmed: Annotated[bool, typer.Option("--yes", help="Has no effect: nothing is asked.")] = False,
     is_json: JsonOption = False,
     timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S,
 ) -> None:
@@ -69,7 +66,6 @@ def run_evaluate(
         assert request.initial_weights is not None
         source_id = find_exported_run(bundle, request.initial_weights)
         request.settings, request.is_queued = replace(request.settings, weights_run_id=source_id), True
-        confirm_loss_of_continuation(operator, is_confirmed)
         submit_run(operator, request, bundle)
         run_id = request.run_id.hex()
         print_lines(f"If this command ends early, `gpsl run metrics --run {run_id}` shows the result later.")
@@ -86,26 +82,6 @@ def run_evaluate(
         raise GpslError("no client has a validation sample; see the Task's load_validation_dataset")
     names = [client.name for client in fetch_clients(operator).values()]
     print_evaluation(run.run_id, run.evaluation, names, is_json)
-
-
-def confirm_loss_of_continuation(operator: "Operator", is_confirmed: bool) -> None:
-    """Warn if the evaluation would follow a run that can be continued. In a terminal, also ask."""
-    from gpsl.protocol import operator_messages as api
-
-    current = call_leader(operator, api.GetStatus(), api.ReplicaStatus).run
-    run_list = call_leader(operator, api.ListRuns(), api.RunList)
-    if not (runs := [*run_list.runs, *run_list.queued_runs]) or runs[-1].settings.is_evaluation:
-        return
-    run_id = runs[-1].run_id.hex()
-    if current and current.run_id == run_id and current.is_stopped:
-        return
-    print_lines(
-        f"warning: once this evaluation starts, `gpsl run continue` can no longer extend run "
-        f"{format_run_label(run_id, runs[-1].settings.name)}. Its export, metrics and audit remain.",
-        to_stderr=True,
-    )
-    if not is_confirmed and sys.stdin and sys.stdin.isatty() and sys.stderr.isatty():
-        typer.confirm("Evaluate anyway?", abort=True, err=True)
 
 
 def _stop_failed_evaluation(operator: "Operator", run_id: str) -> str:

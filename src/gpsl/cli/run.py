@@ -18,7 +18,7 @@ from gpsl.cli.common import (
 from gpsl.cli.metrics import show_metrics
 from gpsl.cli.run_compare import compare_runs
 from gpsl.cli.run_list import delete_run, list_runs
-from gpsl.cli.run_package import pack_task, sign_task, write_task_files
+from gpsl.cli.run_package import pack_task, renew_package, sign_task, write_task_files
 from gpsl.cli.run_start import PauseStepOption, start_run
 from gpsl.cli.run_wait import wait_for_run
 from gpsl.cli.status import (
@@ -76,13 +76,19 @@ def continue_run(
     ] = None,
     timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S,
 ) -> None:
-    """Continue a paused or finished run with other limits or another rate, and with its optimizer state."""
+    """Continue the last training run with other limits or another rate, and with its optimizer state."""
     from gpsl.protocol import operator_messages as api
 
     if learning_rate_factor is not None and not 0 < learning_rate_factor <= 1e12:
         raise ConfigurationError(f"--lr-factor must be above 0 and at most 1e12, not {learning_rate_factor}")
     operator = load_operator(bundle, timeout_s)
-    call_leader(operator, api.ContinueRun(os.urandom(16), epochs, max_steps, learning_rate_factor), api.Done)
+    request = api.ContinueRun(os.urandom(16), epochs, max_steps, learning_rate_factor)
+    run_list = call_leader(operator, api.ListRuns(), api.RunList)
+    trained_runs = [run for run in run_list.runs if not run.settings.is_evaluation]
+    if trained_runs and trained_runs[-1] is not run_list.runs[-1]:
+        request.run_id = trained_runs[-1].run_id.hex()
+        request.package = renew_package(trained_runs[-1].settings, bundle, run_list)
+    call_leader(operator, request, api.Done)
     if run := call_leader(operator, api.GetStatus(), api.ReplicaStatus).run:
         print_lines(format_progress(run))
 

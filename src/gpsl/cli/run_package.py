@@ -1,5 +1,6 @@
 """The operator's side of Task packages: `--task-dir`, and `gpsl run files`."""
 
+import contextlib
 import hashlib
 import time
 from pathlib import Path
@@ -21,7 +22,11 @@ from gpsl.errors import ConfigurationError, GpslError
 
 if TYPE_CHECKING:
     from gpsl.deployment.operator import Operator
+    from gpsl.protocol.operator_messages import RunList
     from gpsl.settings import DeclaredRow, RunSettings, TaskPackage
+
+SIGNING_TIME_FILE_NAME = "training-signing-time"
+"""In the operator's bundle: `signed_at_ms` of the last training run that it has started or queued."""
 
 
 def write_task_files(
@@ -74,15 +79,12 @@ def pack_task(task_dir: Path, settings: "RunSettings", example_data: Path | None
 def sign_task(
     settings: "RunSettings", archive: bytes, row: "DeclaredRow | None", bundle: Path, operator: "Operator"
 ) -> "RunSettings":
-    """The signing time exceeds that of every known run, even if this host's clock is behind."""
-    from gpsl.deployment.packages.signing import compute_package_id, get_latest_signing_time_ms, sign_package
+    from gpsl.deployment.packages.signing import compute_package_id, sign_package
     from gpsl.protocol import operator_messages as api
     from gpsl.transport.signatures import Signer
     from gpsl.transport.tls import Credentials
 
-    run_list = call_leader(operator, api.ListRuns(), api.RunList)
-    latest_ms = get_latest_signing_time_ms(run.settings for run in (*run_list.runs, *run_list.queued_runs))
-    signed_at_ms = max(int(time.time() * 1000), latest_ms + 1)
+    signed_at_ms = _choose_signing_time_ms(call_leader(operator, api.ListRuns(), api.RunList))
     settings = sign_package(settings, archive, row, Signer(Credentials.from_directory(bundle)), signed_at_ms)
     print_lines(f"Signed Task package {compute_package_id(settings)}.")
     if row:
@@ -90,6 +92,49 @@ def sign_task(
     else:
         print_lines("note: without --example-data, it does not declare what a sample sends", to_stderr=True)
     return settings
+
+
+def record_signing_time(settings: "RunSettings", bundle: Path) -> None:
+    """Call this when the cluster has accepted a run."""
+    if settings.package and not settings.is_evaluation:
+        with contextlib.suppress(OSError):  # The bundle may be read-only.
+            (bundle / SIGNING_TIME_FILE_NAME).write_text(str(settings.package.signed_at_ms))
+
+
+def renew_package(settings: "RunSettings", bundle: Path, run_list: "RunList") -> "TaskPackage | None":
+    """Return the package of the last training run with a signature that is later than its evaluations'.
+
+    A replica has sent `settings`, so this refuses a package that the operator has replaced since. One that
+    the bundle's CA cannot verify gets no signature: it pauses the run until `gpsl run sign-task`.
+    """
+    from gpsl.deployment.packages.archive import PackageError
+    from gpsl.deployment.packages.signing import replace_signature, verify_signature
+    from gpsl.transport.signatures import Signer
+    from gpsl.transport.tls import Credentials
+
+    if settings.package is None:
+        return None
+    signer, path, latest_ms = Signer(Credentials.from_directory(bundle)), bundle / SIGNING_TIME_FILE_NAME, 0
+    try:
+        verify_signature(settings, signer.authority)
+    except PackageError:
+        return None
+    with contextlib.suppress(FileNotFoundError, ValueError):
+        latest_ms = int(path.read_text())
+    if settings.package.signed_at_ms < latest_ms:
+        raise GpslError(
+            "this bundle has signed a later training run than the leader reports. If you have deleted that "
+            f"run from the queue, or restored the replicas, delete {path}. Otherwise, suspect the leader"
+        )
+    return replace_signature(settings, signer, _choose_signing_time_ms(run_list)).package
+
+
+def _choose_signing_time_ms(run_list: "RunList") -> int:
+    """It exceeds that of every known run, even if this host's clock is behind."""
+    from gpsl.deployment.packages.signing import get_latest_signing_time_ms
+
+    latest_ms = get_latest_signing_time_ms(run.settings for run in (*run_list.runs, *run_list.queued_runs))
+    return max(int(time.time() * 1000), latest_ms + 1)
 
 
 def measure_row(settings: "RunSettings", data_dir: Path) -> "DeclaredRow":

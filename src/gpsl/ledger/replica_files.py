@@ -14,7 +14,7 @@ import msgspec
 from gpsl.consensus.log_segments import read_entries
 from gpsl.errors import GpslError
 from gpsl.ledger.chain import HASH_BYTES, MAGIC, ChainFile, encode_link, read_link
-from gpsl.ledger.commands import CommitWindow, InitializeRun, decode_record
+from gpsl.ledger.commands import CommitWindow, InitializeRun, ReopenRun, StartRun, decode_record
 from gpsl.ledger.state import ClusterState
 from gpsl.storage.files import LocalFileSystem, create_directory, write_file_atomically
 from gpsl.storage.records import encode_record, iterate_records
@@ -43,12 +43,15 @@ class ReplicaFiles:
         """The run starts at log entry `first_index`. A new file avoids a bad sector of the old one."""
         create_directory(self.chains_directory, 0o700)
         temporary_path, chain_hash, step_count = self.chains_directory.with_name(".chain.tmp"), run_id, 0
+        current_run_id = run_id
         try:
             with temporary_path.open("wb") as file:
                 file.write(MAGIC)
                 for entry in read_entries(self.consensus_directory, first_index, last_index):
                     command = decode_record(entry.payload).command if entry.payload else None
-                    if isinstance(command, InitializeRun | CommitWindow):
+                    if isinstance(command, StartRun | ReopenRun):
+                        current_run_id = command.run_id
+                    elif current_run_id == run_id and isinstance(command, InitializeRun | CommitWindow):
                         attempt, digest = 0, hashlib.sha256(entry.payload).digest()
                         if isinstance(command, CommitWindow):
                             attempt, step_count = command.attempt, step_count + command.step_count

@@ -67,6 +67,8 @@ class ClusterState(msgspec.Struct):
     """In the order in which they start."""
     cancelled_run_ids: list[bytes] = []
     """Of the latest runs that were deleted from the queue. A repeated request must not queue one again."""
+    suspended_run: RunState | None = None
+    """The last training run, while only evaluations have followed it. `past_runs` has its blob references."""
 
     def apply_command(self, command: commands.Command, payload: bytes) -> Effects:
         if isinstance(command, commands.RequestedCommand) and command.request_id:
@@ -91,12 +93,21 @@ class ClusterState(msgspec.Struct):
                 return self._start_run(command)
             case commands.QueueRun():
                 self.queued_runs.append(command.start)
+            case commands.ReopenRun():
+                return self._reopen_run(command)
             case commands.DeleteRun():
                 return Effects(tuple(self._delete_run(command.run_id)))
             case _:
                 assert self.run
                 return apply_run_command(self.run, command, payload)
         return Effects()
+
+    def get_previous_run_id(self) -> bytes:
+        """In a committed state, return the id of the run that started last before the current one, or b""."""
+        assert self.run
+        start_index = self.run.first_log_index
+        starts = [(past.first_log_index, past.run_id) for past in self.past_runs]
+        return max((start for start in starts if start[0] < start_index), default=(0, b""))[1]
 
     def allows_row_storage(self, client: int) -> bool:
         return self.clients[client].policy.allows_row_storage
@@ -149,6 +160,10 @@ class ClusterState(msgspec.Struct):
         )
         if previous is None:
             return Effects()
+        if not command.suspends_training_run:
+            self.suspended_run = None
+        elif not (previous.settings.is_evaluation or previous.is_stopped):
+            self.suspended_run = previous
         run.earlier_max_sample_counts = previous.earlier_max_sample_counts | previous.max_sample_counts
         if (
             previous.settings.is_evaluation
@@ -183,12 +198,27 @@ class ClusterState(msgspec.Struct):
             apply_run_command(run, inherited_command, b"")
         return Effects()
 
+    def _reopen_run(self, command: commands.ReopenRun) -> Effects:
+        evaluation, run = self.run, self.suspended_run
+        assert evaluation and evaluation.is_finished and run and run.run_id == command.run_id
+        released = tuple(self._retire_run(evaluation))
+        index = [past.run_id for past in self.past_runs].index(run.run_id)
+        del self.past_runs[index]
+        if run.predecessor:  # An abandoned run directly precedes its successor.
+            self.past_runs.append(self.past_runs.pop(index - 1))
+        if command.package:
+            run.settings = msgspec.structs.replace(run.settings, package=command.package)
+        self.run, self.suspended_run, run.timers = run, None, commands.RecordTimers()
+        return Effects(released)
+
     def _retire_run(self, run: RunState) -> Iterator[bytes]:
         """Append the ended `run` to `past_runs`, and yield the blobs that it no longer needs."""
         blobs = (*run.weights_digests, *run.list_result_blobs(), *_list_package_blobs(run.settings))
         if run.initialization is None:
             blobs += run.list_initial_blobs()
             yield from [run.publication.weights_digest] if run.publication else []
+        elif run.initialization.pipeline.may_abandon_run and run is self.suspended_run:
+            blobs += run.list_initial_blobs()  # Its continuation may still need a successor.
         elif run.initialization.pipeline.may_abandon_run:
             yield from run.list_initial_blobs()
         if run.is_deleted:
@@ -204,6 +234,8 @@ class ClusterState(msgspec.Struct):
             self.cancelled_run_ids = [*self.cancelled_run_ids, run_id][-MAX_REQUEST_IDS:]
             yield from filter(None, [start.initial_weights_digest, *_list_package_blobs(start.settings)])
             return
+        if self.suspended_run and self.suspended_run.run_id == run_id:
+            self.suspended_run = None
         if self.run and self.run.run_id == run_id:
             assert self.run.is_finished
             yield from (checkpoint.state_digest for checkpoint in summarize_run(self.run).checkpoints)
@@ -264,9 +296,9 @@ class ClusterState(msgspec.Struct):
                 entry.expiries[serial] = expires_at
             if command.revokes_others:
                 self._revoke_serials(client, [other for other in entry.serials if other != serial], payload)
-            departure = self.run.departures.get(client) if self.run and command.lifts_drop else None
-            if self.run and departure and departure.reason in ("operator", "revoked"):
-                self.run.departures[client] = msgspec.structs.replace(departure, may_return=True)
+            for run in filter(None, (self.run, self.suspended_run) if command.lifts_drop else ()):
+                if (departure := run.departures.get(client)) and departure.reason in ("operator", "revoked"):
+                    run.departures[client] = msgspec.structs.replace(departure, may_return=True)
 
 
 def fold_client_name(name: str) -> str:

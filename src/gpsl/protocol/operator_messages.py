@@ -324,12 +324,14 @@ class ResumeRun(RunRequest, tag="ResumeRun"):
 
 
 class ContinueRun(RunRequest, tag="ContinueRun"):
-    """None keeps a value."""
+    """None keeps a value. `run_id` may name the last training run, if only evaluations have followed it."""
 
     request_id: bytes
     epochs: PositiveInt | None = None
     max_steps: PositiveInt | None = None
     learning_rate_factor: PositiveFloat | None = None
+    package: TaskPackage | None = None
+    """After an evaluation, the run's package with a new signature."""
 
 
 class ChangeSettings(RunRequest, tag="ChangeSettings"):

@@ -1,5 +1,6 @@
 """Records what clients send and receive, and checks it and the committed log as the simulation runs."""
 
+import copy
 import hashlib
 import math
 from collections import defaultdict
@@ -216,8 +217,8 @@ class History:
             case commands.RegisterClients():
                 for name, _ in command.certificates:
                     self.roster[int(name)] = True
-                    if self.run:
-                        self.run.barred_clients.discard(int(name))
+                    for run in self.runs.values():  # A suspended one may be reopened.
+                        run.barred_clients.discard(int(name))
             case commands.RevokeCertificates():
                 serial = self._simulation.clients[command.client].certificate[1]
                 require(max(command.serials) < serial, f"{command} revokes serial {serial} or a later one")
@@ -230,11 +231,14 @@ class History:
                     run.check_predecessor(self.run)
                     run.continuation_count = self.run.continuation_count
                 if self.run:
-                    self.run.check_end()
+                    self._check_replaced_run(command.settings.is_evaluation)
                     run.earlier_max_sample_counts = self.run.get_known_counts()
                     self._coverage["second runs"] += 1
                 self.runs[command.run_id] = run
                 self.requested_run_count += command.predecessor is None
+            case commands.ReopenRun():
+                self._check_replaced_run(may_reopen=False)
+                self.runs[command.run_id] = self.runs.pop(command.run_id)
             case _:
                 self.run.check_command(command, entry)
         for departure in command.departures if isinstance(command, commands.DepartClients) else ():
@@ -249,6 +253,12 @@ class History:
             )
         for index in command.clients if isinstance(command, commands.DeferClients) else ():
             self._check_deferral(index, record.time)
+
+    def _check_replaced_run(self, may_reopen):
+        """The check closes the epoch, which a reopened run continues."""
+        shared_objects = self.replies[self.run.run_id], self._simulation.scenario, self._coverage
+        memo = {id(value): value for value in (*shared_objects, self.roster)}
+        (copy.deepcopy(self.run, memo) if may_reopen else self.run).check_end()
 
     def _check_deferral(self, index, time):
         """The time to replace a silent connection grows with the timeout, which an operator may raise."""

@@ -36,6 +36,9 @@ class QueueChecker:
                 self.starts[start.run_id] = start
             case commands.StartRun():
                 self._check_start(command)
+            case commands.ReopenRun(run_id=run_id):
+                require(not self.starts, f"{run_id} overtakes the queue")
+                require(run_id not in self.deleted_ids, f"{run_id} is reopened after its deletion")
             case commands.RecordEvaluation():
                 self._check_sample_results(command, entry)
             case commands.DeleteRun(run_id=run_id):

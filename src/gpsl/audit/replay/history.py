@@ -49,14 +49,15 @@ class LoggedCommand(NamedTuple):
     command: commands.Command
 
 
-class RunLog(NamedTuple):
+@dataclasses.dataclass(eq=False)
+class RunLog:
     start: commands.StartRun
     client_names: list[str]
     initial_clients: set[int]
     """The clients with a valid certificate when the run started."""
     entries: SpillList[Entry]
-    """The ledger entries, beginning with the one that starts the run."""
-    successor: StartRun | None
+    """The ledger entries while the run was current, and the revocations while it was suspended."""
+    successor: StartRun | commands.ReopenRun | None = None
 
     def iterate_commands(self) -> Iterator[LoggedCommand]:
         for entry in self.entries:
@@ -180,12 +181,12 @@ def extract_run(
     None selects the ledger's last run that `gpsl evaluate` has not started, or else its last one.
     With `ledger_run_ids`, it reads all entries, and adds the id of each run to that set.
     """
-    prefix_matches: list[RunLog] = []
-    named_run: RunLog | None = None
+    matches: list[RunLog] = []
+    training_run: RunLog | None = None
     client_indices: dict[str, int] = {}
     valid_clients: set[int] = set()
     run: RunLog | None = None
-    previous, entries = Entry(0, 0, b""), iter(entries)
+    previous = Entry(0, 0, b"")
     for entry in entries:
         if entry.index != previous.index + 1 or entry.term < previous.term:
             findings.add_violation(
@@ -202,45 +203,46 @@ def extract_run(
                     valid_clients.add(client_indices.setdefault(name, len(client_indices)))
             case commands.RevokeClient():
                 valid_clients.discard(command.client)
+                if training_run and training_run is not run:  # It may be reopened.
+                    training_run.entries.append_item(entry, len(entry.payload))
             case commands.RestoreRevocations():
                 valid_clients.difference_update(command.revoked_clients)
-            case commands.StartRun():
+            case commands.StartRun() | commands.ReopenRun():
+                if run:
+                    run.client_names, run.successor = list(client_indices), command
+                if isinstance(command, StartRun):
+                    run = RunLog(command, [], set(valid_clients), SpillList(list[Entry]))
+                    training_run = training_run if command.settings.is_evaluation else run
+                    if run_id and (command.settings.name == run_id or _has_prefix(run, run_id)):
+                        matches.append(run)
+                elif training_run and training_run.start.run_id == command.run_id:
+                    run, training_run.successor = training_run, None
+                else:
+                    raise GpslError(f"ledger entry {entry.index} reopens a run that is not suspended")
                 if ledger_run_ids is not None:
                     ledger_run_ids.add(command.run_id.hex())
-                if run and not (run_id or run.start.settings.is_evaluation):
-                    named_run = run._replace(client_names=list(client_indices), successor=command)
-                    named_run = named_run if command.settings.is_evaluation else None
-                elif run and run_id:
-                    run = run._replace(client_names=list(client_indices), successor=command)
-                    if run.start.run_id.hex() == run_id.lower():
-                        if ledger_run_ids is not None:
-                            ledger_run_ids.update(_iterate_run_ids(entries))
-                        return run
-                    if run.start.settings.name == run_id:
-                        named_run = run
-                    if run.start.run_id.hex().startswith(run_id.lower()):
-                        prefix_matches.append(run)
-                run = RunLog(command, [], set(valid_clients), SpillList(list[Entry]), None)
+                elif (
+                    matches
+                    and matches[0].start.run_id.hex() == run_id
+                    and matches[0] not in (run, training_run)
+                ):
+                    return matches[0]
         if run:
             run.entries.append_item(entry, len(entry.payload))
     if run:
-        run = run._replace(client_names=list(client_indices))
-        if not run_id:
-            return named_run if named_run and run.start.settings.is_evaluation else run
-        if run.start.settings.name == run_id:
-            return run
-        if run.start.run_id.hex().startswith(run_id.lower()):
-            prefix_matches.append(run)
-    if named_run:
-        return named_run
-    if not prefix_matches:
-        raise GpslError(f"the ledger has no run {run_id}" if run_id else "the ledger has no run")
-    if len(prefix_matches) > 1:
-        example = prefix_matches[1].start.run_id.hex()
+        run.client_names = list(client_indices)
+    if not run_id:
+        if selected := training_run or run:
+            return selected
+        raise GpslError("the ledger has no run")
+    matches = [match for match in matches if match.start.settings.name == run_id][-1:] or matches
+    if not matches:
+        raise GpslError(f"the ledger has no run {run_id}")
+    if len(matches) > 1:
+        example = matches[1].start.run_id.hex()
         raise GpslError(f"the ids of several runs start with {run_id}, such as {example}")
-    return prefix_matches[0]
+    return matches[0]
 
 
-def _iterate_run_ids(entries: Iterable[Entry]) -> Iterator[str]:
-    decoded = (commands.decode_record(entry.payload).command for entry in entries if entry.payload)
-    return (command.run_id.hex() for command in decoded if isinstance(command, StartRun))
+def _has_prefix(run: RunLog, prefix: str) -> bool:
+    return run.start.run_id.hex().startswith(prefix.lower())

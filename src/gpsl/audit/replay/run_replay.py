@@ -139,7 +139,7 @@ class _RunReplay:
                 if self._early_stopping:
                     self._early_stopping.restart_count(self.history.step_count)
 
-    def finish_run(self, successor: commands.StartRun | None) -> None:
+    def finish_run(self, successor: commands.StartRun | commands.ReopenRun | None) -> None:
         self._replay_pending_windows()
         history, training = self.history, self.history.settings.training
         history.is_finished = history.step_count == training.max_steps
@@ -158,7 +158,7 @@ class _RunReplay:
             )
         history.is_stopped &= not history.is_finished  # A stop after the end only bars a continuation.
         history.is_finished |= history.is_stopped
-        if successor and successor.predecessor:
+        if isinstance(successor, commands.StartRun) and successor.predecessor:
             history.abandonment, history.is_finished = successor.predecessor.run, True
         if successor and not (history.is_finished or is_exhausted):
             self._findings.add_violation("P4", "another run starts, but this one neither ended nor stopped")

@@ -29,8 +29,15 @@ def sign_package(
     settings: RunSettings, archive: bytes, row: DeclaredRow | None, signer: Signer, signed_at_ms: int
 ) -> RunSettings:
     """Return `settings` with the signed description of `archive`."""
+    package = TaskPackage(hashlib.sha256(archive).digest(), len(archive), row, b"", b"")
+    return replace_signature(replace(settings, package=package), signer, signed_at_ms)
+
+
+def replace_signature(settings: RunSettings, signer: Signer, signed_at_ms: int) -> RunSettings:
+    """The caller must trust `settings`."""
+    assert settings.package
     certificate = signer.certificate.public_bytes(serialization.Encoding.DER)
-    package = TaskPackage(hashlib.sha256(archive).digest(), len(archive), row, certificate, b"", signed_at_ms)
+    package = replace(settings.package, certificate=certificate, signed_at_ms=signed_at_ms)
     signature = signer.sign_content(encode_signed_content(replace(settings, package=package)))
     return replace(settings, package=replace(package, signature=signature))
 

@@ -13,6 +13,7 @@ from gpsl.ledger.commands.control import (
     InitializeRun,
     PauseRun,
     QueueRun,
+    ReopenRun,
     SignPackage,
     StartRun,
     StopRun,
@@ -70,6 +71,7 @@ Command = (
     | RevokeClient
     | StartRun
     | QueueRun
+    | ReopenRun
     | DeleteRun
     | InitializeRun
     | RecordInventory

@@ -42,6 +42,16 @@ class StartRun(BaseCommand, frozen=True, tag="StartRun"):
     initial_weights_digest: bytes | None = None
     pause_step: int | None = None
     predecessor: Predecessor | None = None
+    suspends_training_run: bool = False
+    """Whether the last training run can be reopened afterwards. From format 7 on, an evaluation sets it."""
+
+
+class ReopenRun(BaseCommand, frozen=True, tag="ReopenRun"):
+    """Replaces an ended evaluation with the suspended training run, in the state that it had."""
+
+    run_id: bytes
+    package: TaskPackage | None = None
+    """A new signature, since clients refuse one that is older than the evaluation's. None keeps the run's."""
 
 
 class QueueRun(BaseCommand, frozen=True, tag="QueueRun"):

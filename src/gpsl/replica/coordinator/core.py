@@ -403,7 +403,8 @@ class Coordinator:
             | commands.RestoreRevocations
             | commands.RevokeCertificates
             | commands.RevokeClient
-            | commands.StartRun,
+            | commands.StartRun
+            | commands.ReopenRun,
         ):
             self._is_roster_stale = True
             self.certificates.handle_roster_change(state)

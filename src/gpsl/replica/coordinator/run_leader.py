@@ -125,7 +125,6 @@ class RunLeader:
         self._validation_reader = ValidationReader(run, store, environment)
         environment.write_links(run.run_id, 0, b"")  # The gateways open the chain, and cannot create it.
         fingerprint = prepared.definition_digest or prepared.fingerprint
-        past_runs = proposer.proposed.past_runs
         broadcast_command(
             environment,
             local.Leadership(
@@ -135,7 +134,7 @@ class RunLeader:
                 fingerprint,
                 run.link_count,
                 prepared.task_digest,
-                past_runs[-1].run_id if past_runs else b"",
+                proposer.committed.get_previous_run_id(),
                 task_files=prepared.task_files,
                 data_files=prepared.client_data_files,
                 chain_leaves=run.chain_leaves,

@@ -8,11 +8,12 @@ from gpsl.deployment.packages.signing import compute_package_id
 from gpsl.errors import GpslError
 from gpsl.ledger import commands
 from gpsl.ledger.run_state import RunState
+from gpsl.ledger.state import ClusterState
 from gpsl.protocol import operator_messages as api
 from gpsl.replica.coordinator.membership.departures import build_departure, is_excluded_by_operator
 from gpsl.replica.coordinator.membership.registration import check_registration
 from gpsl.replica.coordinator.operator.continuation import plan_continuation
-from gpsl.replica.coordinator.operator.run_requests import propose_deletion, propose_start
+from gpsl.replica.coordinator.operator.run_requests import plan_reopening, propose_deletion, propose_start
 from gpsl.replica.coordinator.proposer import Proposer
 from gpsl.replica.coordinator.run_leader import RunLeader
 from gpsl.replica.coordinator.step.inherited_seals import (
@@ -140,8 +141,18 @@ def _propose_commands(
     state = proposer.proposed
     run = state.run if state.run and not state.run.is_finished else None
     match request:
+        case api.ContinueRun() if state.suspended_run and _is_for_run(request, state.suspended_run):
+            reopening = plan_reopening(request, state)
+            continuation = plan_continuation(state.suspended_run, request, _list_revoked_clients(state))
+            proposer.propose(reopening, operator=operator)
+            _propose_continuation(continuation, operator, proposer, None)  # `run_leader` is the evaluation's.
         case api.RunRequest() if not _is_for_run(request, state.run):
             is_ended = any(past.run_id.hex() == request.run_id for past in state.past_runs)
+            if is_ended and isinstance(request, api.ContinueRun):
+                raise GpslError(
+                    "the run was stopped or deleted, or another run has ended its continuation; to train its "
+                    "model further, pass its export to `gpsl run start --initial-weights`"
+                )
             if not (is_ended and isinstance(request, api.StopRun)):
                 raise GpslError("another run has started since this command began; see `gpsl status`")
         case api.StartRun():
@@ -149,16 +160,13 @@ def _propose_commands(
         case api.DeleteRun():
             propose_deletion(request, operator, proposer)
         case api.ContinueRun():
-            revoked_clients = [client for client, entry in enumerate(state.clients) if not entry.serials]
-            continuation = plan_continuation(state.run, request, revoked_clients)
+            continuation = plan_continuation(state.run, request, _list_revoked_clients(state))
             if state.run and has_inherited_seals(state.run) and _changes_only_length(state.run, continuation):
                 alternative = "With another --lr-factor, it applies at once and discards them"
                 if continuation.max_steps and continuation.max_steps <= get_last_sealed_step(state.run):
                     alternative += ". After those steps, `gpsl run stop` replaces this --max-steps"
                 raise build_discard_error(state.run, "another --epochs or --max-steps", alternative)
-            _propose_row_change(continuation, operator, proposer, run_leader)
-            exclude_revoked_clients(proposer, run_leader)
-            depart_leaving_clients(proposer, run_leader)
+            _propose_continuation(continuation, operator, proposer, run_leader)
         case api.ChangeSettings() if state.run and not state.run.is_stopped:  # A finished run may continue.
             values = check_cluster_changes({"cluster": request.values})
             change = commands.ChangeSettings(values, request_id=request_id)
@@ -219,6 +227,18 @@ def _propose_commands(
             proposer.propose(commands.PauseRun(step, error, request_id=request_id), operator=operator)
         case api.ResumeRun():
             proposer.propose(commands.PauseRun(None, request_id=request_id), operator=operator)
+
+
+def _list_revoked_clients(state: ClusterState) -> list[int]:
+    return [client for client, entry in enumerate(state.clients) if not entry.serials]
+
+
+def _propose_continuation(
+    continuation: commands.ContinueRun, operator: str, proposer: Proposer, run_leader: RunLeader | None
+) -> None:
+    _propose_row_change(continuation, operator, proposer, run_leader)
+    exclude_revoked_clients(proposer, run_leader)
+    depart_leaving_clients(proposer, run_leader)
 
 
 def _is_for_run(request: api.RunRequest, run: RunState | None) -> bool:

@@ -1,10 +1,10 @@
-"""Turns the requests that start, queue or delete a run into proposals. Each may be repeated."""
+"""Turns the requests that start, queue, reopen or delete a run into proposals. Each may be repeated."""
 
 import re
 
 from msgspec.structs import replace
 
-from gpsl.deployment.packages.signing import get_latest_signing_time_ms
+from gpsl.deployment.packages.signing import compute_package_id, get_latest_signing_time_ms
 from gpsl.errors import GpslError
 from gpsl.ledger import commands
 from gpsl.ledger.metric_goal import MetricGoal
@@ -50,9 +50,29 @@ def propose_start(request: api.StartRun, operator: str, proposer: Proposer) -> N
     weights_digest = blobs[0].digest if blobs[0] else None
     settings = _choose_sample_order(request, run is not None, weights_digest)
     settings = replace(settings, client_version=select_client_version(settings))
-    start = commands.StartRun(request.run_id, settings, weights_digest, request.pause_step)
+    start = commands.StartRun(
+        request.run_id,
+        settings,
+        weights_digest,
+        request.pause_step,
+        suspends_training_run=settings.is_evaluation,
+    )
     command = commands.QueueRun(start) if request.is_queued and run else start
     proposer.propose(command, list(filter(None, blobs)), operator)
+
+
+def plan_reopening(request: api.ContinueRun, state: ClusterState) -> commands.ReopenRun:
+    """Raise `GpslError` unless the suspended run can replace the current evaluation now."""
+    run = state.suspended_run
+    assert run and state.run
+    if state.queued_runs or not state.run.is_finished:
+        raise GpslError("the current evaluation and the queue must end first; `gpsl run wait` awaits them")
+    if request.package:
+        settings = replace(run.settings, package=request.package)
+        if compute_package_id(settings) != compute_package_id(run.settings):
+            raise GpslError("the signature is for another Task package than the run's")
+        _check_signing_time(settings, state)
+    return commands.ReopenRun(run.run_id, request.package)
 
 
 def propose_deletion(request: api.DeleteRun, operator: str, proposer: Proposer) -> None:
@@ -76,12 +96,17 @@ def _is_known(run_id: bytes, state: ClusterState) -> bool:
 
 def _check_signing_order(request: api.StartRun, state: ClusterState) -> None:
     """A client refuses a Task package that was signed before one of an earlier run."""
-    if (package := request.settings.package) is None:
+    if request.settings.package is None:
         return
     if not request.is_queued and any(run.settings.package for run in state.queued_runs):
         raise GpslError("a queued run with a Task package must start first; --queue waits for it")
+    _check_signing_time(request.settings, state)
+
+
+def _check_signing_time(settings: RunSettings, state: ClusterState) -> None:
+    assert settings.package
     runs = filter(None, (state.run, *state.past_runs, *state.queued_runs))
-    if package.signed_at_ms < get_latest_signing_time_ms(run.settings for run in runs):
+    if settings.package.signed_at_ms < get_latest_signing_time_ms(run.settings for run in runs):
         raise GpslError("another Task package has been signed since this one; repeat the command")
 
 

@@ -189,7 +189,7 @@ def describe_command(
 
     `earlier_departures` has the clients that were departed before the command.
     """
-    if (run := state.run) and not isinstance(command, commands.StartRun):
+    if (run := state.run) and not isinstance(command, commands.StartRun | commands.ReopenRun):
         for client in sorted(earlier_departures.difference(run.departures)):
             yield f"client {state.clients[client].name!r} returned after step {run.step_count}"
     match command:
@@ -244,6 +244,8 @@ def describe_command(
             yield f"{command.predecessor.run}; run {command.run_id.hex()} starts without a trial"
         case commands.QueueRun():
             yield f"run {command.start.run_id.hex()} is queued"
+        case commands.ReopenRun():
+            yield f"an operator returns to run {command.run_id.hex()}"
         case commands.DeleteRun():
             yield f"an operator deletes run {command.run_id.hex()}"
         case commands.ContinueRun():
