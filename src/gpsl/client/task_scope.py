@@ -11,8 +11,6 @@ from collections.abc import Callable, Generator
 from types import GeneratorType, MethodType
 from typing import Any, TypeVar
 
-from gpsl.working_directory import WorkingDirectory
-
 T = TypeVar("T")
 
 
@@ -26,24 +24,24 @@ def call_with_running_loop(loop: asyncio.AbstractEventLoop | None, function: Cal
         asyncio._set_running_loop(previous_loop)
 
 
-def call_task_code(directory: WorkingDirectory, function: Callable[[], T]) -> T:
-    with directory:
+def call_task_code(scope: contextlib.AbstractContextManager[None], function: Callable[[], T]) -> T:
+    with scope:
         return call_with_running_loop(None, function)
 
 
 class TaskScopeProxy:
     """Applies `call_task_code` to each method of `target`, and to each step of a returned generator."""
 
-    def __init__(self, target: object, directory: WorkingDirectory) -> None:
+    def __init__(self, target: object, scope: contextlib.AbstractContextManager[None]) -> None:
         self._target = target
-        self._directory = directory
+        self._scope = scope
 
     def __getattr__(self, name: str) -> Any:
         if not isinstance(attribute := getattr(self._target, name), MethodType):
             return attribute
 
         def call_method(*arguments: Any, **options: Any) -> Any:
-            result = call_task_code(self._directory, lambda: attribute(*arguments, **options))
+            result = call_task_code(self._scope, lambda: attribute(*arguments, **options))
             return self._iterate_steps(result) if isinstance(result, GeneratorType) else result
 
         def create_generator(*arguments: Any, **options: Any) -> Any:
@@ -57,7 +55,7 @@ class TaskScopeProxy:
         with contextlib.closing(steps):
             try:
                 while True:
-                    yield call_task_code(self._directory, steps.__next__)
+                    yield call_task_code(self._scope, steps.__next__)
             except StopIteration as stop:
                 result: T = stop.value
                 return result

@@ -15,6 +15,7 @@ from gpsl.client.datasets.dataset_source import DatasetSource
 from gpsl.client.datasets.sample_loader import SampleLoader
 from gpsl.client.datasets.sample_search import compute_fingerprints, compute_signature
 from gpsl.client.passes.engine import ClientEngine
+from gpsl.client.shared_task import ClientScope, SharedTask
 from gpsl.errors import DataError
 from gpsl.ledger.layout import Layout
 from gpsl.model.loading import convert_task_errors
@@ -56,8 +57,9 @@ class PooledData:
         """The population's. Rehearsal data may have other clients and fewer samples."""
         contexts = list_client_contexts(self.sample_counts, data_directories)
         self._sources = [DatasetSource(engine, context, client) for client, context in enumerate(contexts)]
-        self._directories = [RestoringDirectory() for _ in contexts]
-        """`load_dataset` may change to its client's data directory."""
+        with (shared_task := SharedTask()).suspend_clients():
+            engine.share_task(shared_task)
+        self._scopes = [ClientScope(shared_task, RestoringDirectory()) for _ in contexts]
         self._epoch_row_counts: dict[int, int] = {}
         self._newest_loaders: dict[int, list[SampleLoader]] = {}
         self._begin_epoch(0)
@@ -88,13 +90,13 @@ class PooledData:
         """Yield each batch with the index of its client, and the layout that the client would report."""
         with convert_task_errors("load_validation_dataset"):
             for client, source in enumerate(self._sources):
-                with self._directories[client]:
+                with self._scopes[client]:
                     if (dataset := source.load_validation_dataset()) is None:
                         continue
                     loader = SampleLoader(dataset, self._engine)
                 for start in range(0, loader.row_count, loader.chunk_size):
                     rows = np.arange(start, min(start + loader.chunk_size, loader.row_count))
-                    with self._directories[client]:
+                    with self._scopes[client]:
                         if not (batch := load_readable_rows(loader, rows, "validation", start)[1]):
                             continue
                         loader.check_labels(batch[1])
@@ -103,13 +105,13 @@ class PooledData:
     def _load_datasets(self, epoch: int) -> list[SampleLoader]:
         fingerprints: dict[SampleLoader, dict[int, bytes]] = {}
         with convert_task_errors("load_dataset"), preserve_generators():
-            for source, directory in zip(self._sources, self._directories, strict=True):
-                with directory:
+            for source, scope in zip(self._sources, self._scopes, strict=True):
+                with scope:
                     loader = SampleLoader(source.load_training_dataset(epoch), self._engine)
                     loader.dataset = copy_wrappers(loader.dataset)
                     fingerprints[loader] = compute_signature(loader).fingerprints
             for client, (loader, initial) in enumerate(fingerprints.items()):
-                with self._directories[client]:
+                with self._scopes[client]:
                     current = compute_fingerprints(loader, list(initial))
                 if not current.items() <= initial.items():
                     raise DataError(
@@ -164,7 +166,7 @@ class PooledData:
         parts, loaded_rows = [], []
         for rows in np.split(order, np.flatnonzero(np.diff(clients[order])) + 1):
             client = int(clients[rows[0]])
-            with self._directories[client]:
+            with self._scopes[client]:
                 readable, batch = load_readable_rows(
                     self._loaders[client], indices[rows], block_index, client
                 )

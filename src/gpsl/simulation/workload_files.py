@@ -49,15 +49,22 @@ def _check_client_count(data_directories: list[Path], client_count: object) -> N
 
 
 def _count_samples(settings: RunSettings, data_directories: list[Path]) -> list[int]:
+    from gpsl.client.shared_task import ClientScope, SharedTask
     from gpsl.model.loading import convert_task_errors, load_task
     from gpsl.model.task import ClientContext
 
     if settings.training.task == SYNTHETIC_TASK:
         raise ConfigurationError("the synthetic task does not read --data-dir; set training.task")
     task, counts = load_task(settings), []
+    with (shared_task := SharedTask()).suspend_clients():
+        shared_task.add_task(task)
     for index, directory in enumerate(data_directories):
-        with convert_task_errors(f"load_dataset for {directory}"), RestoringDirectory():
+        with (
+            convert_task_errors(f"load_dataset for {directory}"),
+            ClientScope(shared_task, RestoringDirectory()),
+        ):
             counts.append(len(cast(Sized, task.load_dataset(ClientContext(str(index), 0, directory)))))
+    shared_task.end_turn()
     return counts
 
 

@@ -238,14 +238,8 @@ def check_forward_function(name):
         "causal with constant noise",
         "causal in training",
         "swap noise",
-        pytest.param(
-            "causal indices with noise",
-            marks=pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no input gradient"),
-        ),
-        pytest.param(
-            "causal indices in training",
-            marks=pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no input gradient"),
-        ),
+        "causal indices with noise",
+        "causal indices in training",
     ],
 )
 def test_causal_mixing_and_mixing_by_a_dropout_mask_are_refused(name):

@@ -18,8 +18,8 @@ from gpsl.model.object_kinds import is_searched_module
 _ROW_NORMS = [16.0**exponent for exponent in range(-3, 4)]
 """The norms of the test gradients. One is just above a clipping threshold, where the clipped gradient is not
 yet negligible."""
-_PARAMETER_TOLERANCE = 0.03
-_MODEL_TOLERANCE = 0.002
+PARAMETER_TOLERANCE = 0.03
+MODEL_TOLERANCE = 0.002
 """A bias before a normalization layer has a gradient of rounding errors, possibly those of bfloat16."""
 
 _Parameters = Sequence[torch.nn.Parameter]
@@ -43,15 +43,19 @@ def check_backward_independence(
                 for first_norm in (norm / 4, -norm / 64)
             ]
         )
-        model_tolerance = _MODEL_TOLERANCE * gradients.norm(dim=1).sum()
+        model_tolerance = MODEL_TOLERANCE * gradients.norm(dim=1).sum()
         for values in gradients.split(sizes, dim=1):
             difference = (values[0] - values[1]) - (values[2] - values[3])
-            if difference.norm() > _PARAMETER_TOLERANCE * values.norm(dim=1).sum() + model_tolerance:
-                raise TaskError(
-                    "a gradient hook or a custom backward pass of the client model depends on the other "
-                    "samples of the batch, but it sees only one client's share; treat each sample's "
-                    "gradient by itself, or set training.max_gradient_norm"
-                )
+            if difference.norm() > PARAMETER_TOLERANCE * values.norm(dim=1).sum() + model_tolerance:
+                raise build_backward_error()
+
+
+def build_backward_error() -> TaskError:
+    return TaskError(
+        "a gradient hook or a custom backward pass of the client model depends on the other samples of the "
+        "batch, but it sees only one client's share; treat each sample's gradient by itself, or set "
+        "training.max_gradient_norm"
+    )
 
 
 def _has_custom_backward(run_pass: RunPass, parameters: _Parameters, inputs: Any) -> bool:

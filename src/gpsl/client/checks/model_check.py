@@ -12,6 +12,7 @@ from typing import Any
 import torch
 from torch.utils._pytree import tree_leaves, tree_map_only
 
+from gpsl.client.passes.client_model import build_mutation_error
 from gpsl.client.passes.row_selection import is_string_batch
 from gpsl.errors import TaskError
 from gpsl.model.checks.read_values import list_instructions
@@ -21,9 +22,10 @@ from gpsl.model.private_generators import iterate_code_names
 from gpsl.model.task import Task
 from gpsl.model.tensors import encode_tensor
 
-_MAX_RELATIVE_DIFFERENCE = 1e-3
-_PROBE_GRADIENT = 2.0**10
-"""Above any clipping threshold, and exact in float16."""
+MAX_RELATIVE_DIFFERENCE = 1e-3
+_PROBE_GRADIENTS = (0.0, 2.0**-10, 2.0**10)
+"""The last is above any clipping threshold. All are exact in float16."""
+_MIN_GRADIENT = 1e-12
 _NOISE_TYPES = (torch.nn.Dropout, torch.nn.GRU, torch.nn.LSTM, torch.nn.RNN, torch.nn.RReLU)
 """The module types whose training mode only adds independent noise to each element."""
 
@@ -56,7 +58,7 @@ def check_sample_independence(run_pass: RunPass, inputs: Any, other_inputs: Any)
 
 def has_different_row(run_pass: RunPass, batches: Iterable[Any], index: int) -> bool:
     row, other_row = (run_pass(batch)[index].detach().float() for batch in batches)
-    return bool((row - other_row).norm() > _MAX_RELATIVE_DIFFERENCE * row.norm())
+    return bool((row - other_row).norm() > MAX_RELATIVE_DIFFERENCE * row.norm())
 
 
 def has_previous_row_gradient(run_pass: RunPass, inputs: Any) -> bool:
@@ -73,14 +75,15 @@ def has_previous_row_gradient(run_pass: RunPass, inputs: Any) -> bool:
         weights = torch.randn(row.shape, generator=torch.Generator().manual_seed(0), device="cpu")
         gradients = torch.autograd.grad(row, leaves, weights.to(row), materialize_grads=True)
         first, second = torch.cat([x.reshape(2, -1).double().cpu() for x in gradients], 1).norm(dim=1)
-        return bool(first > _MAX_RELATIVE_DIFFERENCE * second)
+        return bool(first > MAX_RELATIVE_DIFFERENCE * second)
     return False
 
 
 def build_mixing_error() -> TaskError:
     return TaskError(
-        "the client model's output for a sample depends on the other samples of the batch, but a "
-        "client's share of a batch is often one sample; move that layer to the server model"
+        "the client model's output for a sample depends on the other samples of the batch, on their number "
+        "or on its position, but a client's share of a batch is often one sample; move that layer to the "
+        "server model"
     )
 
 
@@ -119,9 +122,9 @@ def check_gradient_hooks(model: torch.nn.Module) -> None:
     """Refuse a parameter hook that is not linear: it runs on each chunk's share of the gradient."""
     for name, parameter in model.named_parameters():
         if parameter.requires_grad and parameter.numel():
-            probe = torch.full_like(parameter, _PROBE_GRADIENT)
-            single, double = (compute_gradient(factor * parameter, probe, [parameter]) for factor in (1, 2))
-            if not torch.allclose(2 * single, double):
+            probes = (torch.full_like(parameter, value) for value in _PROBE_GRADIENTS)
+            pairs = ([compute_gradient(k * parameter, x, [parameter]) for k in (1, 2)] for x in probes)
+            if not all(torch.allclose(2 * single, double, atol=_MIN_GRADIENT) for single, double in pairs):
                 raise TaskError(
                     f"the client-side parameter {name!r} has a gradient hook that is not linear, but a hook "
                     "sees only one client's share of the gradient; set training.max_gradient_norm, or change "
@@ -233,14 +236,6 @@ def _find_differentiable_tensors() -> dict[int, torch.Tensor]:
 
 def _is_differentiable(value: object) -> bool:
     return type(value) is torch.Tensor and value.grad_fn is not None
-
-
-def build_mutation_error(name: str) -> TaskError:
-    return TaskError(
-        f"the client model changes {name!r} in its forward pass, but only gradients return from the clients; "
-        "move that layer to the server model, or apply a constraint in the optimizer's "
-        "register_step_post_hook"
-    )
 
 
 def share_first_sample(inputs: Any, other_inputs: Any) -> bool:

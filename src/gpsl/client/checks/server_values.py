@@ -36,17 +36,26 @@ class ServerValueGuard:
         }
         self._prepared_methods: set[str] = set()
         self._load_count = 0
+        self.call_count = 0
+        """Of all dataset methods."""
+
+    def fill_shared_caches(self) -> None:
+        """Do now what precedes the first call of each dataset method."""
+        for method_name in filter(self._is_overridden, _DATASET_METHODS):
+            self._fill_shared_caches(method_name)
+
+    def _is_overridden(self, method_name: str) -> bool:
+        return getattr(getattr(self._task, method_name), "__func__", None) is not getattr(Task, method_name)
 
     @contextlib.contextmanager
     def forbid_changes(self, method_name: str) -> Iterator[None]:
         """Raise `TaskRuleError` if the block, which calls the dataset method `method_name`, changes one."""
         self.check_violation()
-        if getattr(getattr(self._task, method_name), "__func__", None) is getattr(Task, method_name):
+        self.call_count += 1
+        if not self._is_overridden(method_name):
             yield
             return
-        if method_name not in self._prepared_methods:
-            self._prepared_methods.add(method_name)
-            self._fill_shared_caches(method_name)
+        self._fill_shared_caches(method_name)
         try:
             with self._record_violation(method_name):
                 yield
@@ -116,6 +125,9 @@ class ServerValueGuard:
 
     def _fill_shared_caches(self, method_name: str) -> None:
         """Import the method's modules, and call the getters that both sides use, as a replica does too."""
+        if method_name in self._prepared_methods:
+            return
+        self._prepared_methods.add(method_name)
         restore_generators = save_generators()
         getters = ValueSnapshot(self._task, [method_name], self._module_names, import_module).getters
         for key, getter in self._take_snapshot().getters.items():

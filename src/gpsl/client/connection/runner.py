@@ -29,6 +29,7 @@ from gpsl.client.passes.engine import ClientEngine
 from gpsl.client.passes.pass_cache import PassCache
 from gpsl.client.policy import ClientPolicy
 from gpsl.client.records import find_other_served_run
+from gpsl.client.shared_task import ClientScope, SharedTask
 from gpsl.client.task_scope import TaskScopeProxy, call_task_code, call_with_running_loop
 from gpsl.client.worker import ClientWorker
 from gpsl.consensus.replica_set import ReplicaSet
@@ -83,13 +84,17 @@ class ComputeResources:
         self.load_timer = LoadTimer(self._loop)
         self.directory = WorkingDirectory()
         """Where the Task's import, constructor and builders have left the process."""
+        self.shared_task = SharedTask()
 
     def get_engine(self, announcement: wire.Announcement) -> ClientEngine:
         if self._engine is None or self._engine[0] != announcement.task_key:
             _check_task_code(announcement)
-            engine = ClientEngine(
-                announcement.settings, self._device, PassCache(self._has_own_host), self._policy
-            )
+            with self.shared_task.suspend_clients():
+                engine = ClientEngine(
+                    announcement.settings, self._device, PassCache(self._has_own_host), self._policy
+                )
+                if not self._has_own_host:
+                    engine.share_task(self.shared_task)
             self._engine = announcement.task_key, engine
         return self._engine[1]
 
@@ -181,7 +186,7 @@ class ClientRunner:
     ) -> None:
         self.process_id = secrets.randbits(63) if process_id is None else process_id
         self._loop = asyncio.get_running_loop()
-        self._directory: WorkingDirectory | None = None
+        self._scope: ClientScope | None = None
         self._tls_context = build_client_context(config.credentials)
         masker = GradientMasker(KeyAgreement(config.credentials, config.state_directory))
         self.protocol = ClientProtocol(
@@ -285,7 +290,9 @@ class ClientRunner:
         resources = self._resources
         engine = call_task_code(resources.directory, lambda: resources.get_engine(announcement))
         _check_data_files(announcement, config.context.data_dir)
-        self._directory = self._directory or WorkingDirectory(resources.directory.path)
+        self._scope = self._scope or ClientScope(
+            resources.shared_task, WorkingDirectory(resources.directory.path)
+        )
         worker = ClientWorker(
             engine,
             announcement,
@@ -305,7 +312,7 @@ class ClientRunner:
         if self._worker:
             worker.adopt_datasets(self._worker)
         self._worker = worker
-        return cast(Worker, TaskScopeProxy(worker, self._directory))
+        return cast(Worker, TaskScopeProxy(worker, self._scope))
 
     def get_task_files(self) -> dict[str, bytes]:
         return TASK_MODULES.get_code(self._config.task_name).file_digests

@@ -12,42 +12,25 @@ from collections.abc import Iterable, Iterator
 from typing import Any
 
 import torch
-from torch.utils._pytree import tree_map_only
 
-from gpsl.client.checks.backward_check import check_backward_independence
-from gpsl.client.checks.extreme_draws import ExtremeDraws
-from gpsl.client.checks.model_check import (
-    RunPass,
-    build_mixing_error,
-    build_mutation_error,
-    check_auxiliary_losses,
-    check_gradient_hooks,
-    check_repeatability,
-    check_sample_independence,
-    disable_training_mode,
-    has_different_row,
-    has_previous_row_gradient,
-    replace_elementwise_noise,
-)
+from gpsl.client.checks.model_checker import ModelChecker
 from gpsl.client.checks.server_values import ServerValueGuard
 from gpsl.client.checks.split_check import check_split_model
-from gpsl.client.passes.graph_retention import is_graph_reusable, measure_graph_bytes
+from gpsl.client.passes.client_model import ClientModel
 from gpsl.client.passes.pass_cache import ChunkKey, PassCache, RetainedGraph, count_input_bytes
 from gpsl.client.passes.pure_layers import has_only_pure_layers
-from gpsl.client.passes.row_selection import has_row_count, select_rows
 from gpsl.client.policy import ClientPolicy
+from gpsl.client.shared_task import SharedTask
 from gpsl.errors import DataError, TaskError
 from gpsl.ledger.layout import Layout, RowType
 from gpsl.model.client_definition import compute_definition_digest
 from gpsl.model.determinism import order_cpu_kernels
 from gpsl.model.gradients import compute_gradient
-from gpsl.model.loading import build_client_model, get_trainable_parameters, load_task
-from gpsl.model.precision import run_client_model
+from gpsl.model.loading import load_task
 from gpsl.model.private_generators import PrivateGenerators
-from gpsl.model.randomness import sample_generators, save_generators, seed_generators
+from gpsl.model.randomness import save_generators
 from gpsl.model.splitting.model_part import list_model_parts
 from gpsl.model.tensors import (
-    WeightsCodec,
     decode_row_parts,
     encode_rows,
     get_row_type,
@@ -61,9 +44,6 @@ MIN_RETAINED_PASS_S = 0.005
 """A forward pass of less CPU time is not worth the memory of its graph."""
 MAX_PURE_GRAPH_BYTES = 2**16
 """A shorter pass keeps a graph of up to this size, if its repetition could detect nothing."""
-RANDOM_STATE_COUNT = 48
-"""A random layer may mix samples only in some passes, and half the permutations of two rows move neither."""
-RARE_BRANCH_STATE_COUNT = 12
 
 
 class PassMismatchError(TaskError, DataError):
@@ -147,17 +127,22 @@ class ClientEngine:
         """0 if no graph is retained."""
         self._checksums = _PassChecksums()
         self._committed_window_count = 0
-        self._model = build_client_model(self.task, self.training.seed, device)
+        self._half = half = ClientModel(self.task, device)
+        self._model, self._parameters, self._codec = half.module, half.parameters, half.codec
+        self._initial_weights = half.initial_weights
+        self._has_pure_model = has_only_pure_layers(self._model)
         self._builder_directory = RestoringDirectory()
         self.unseeded_generator_paths += self.task_generators.add_new_generators(self.task)
-        self._parameters = get_trainable_parameters(self._model)
-        self._codec = WeightsCodec(self._model)
-        self._initial_weights = memoryview(self._codec.encode_weights())
-        self._model_generators = PrivateGenerators(self._model)
         self.is_model_checked = False
-        self._duplicates_single_row = False
-        """Set for a model that needs two rows, as one that calls `squeeze()` does."""
+        self._checked_epochs: set[int | None] = set()
         self.fingerprint = compute_definition_digest(self.task, self._model)
+
+    def share_task(self, shared_task: SharedTask) -> None:
+        """Give each client its own values of `task`. They share the model and what the server side reads."""
+        self.server_values.fill_shared_caches()
+        models = [self._model, *(part.cut.model for part in list_model_parts(self._model).values())]
+        modules = [module for model in models for module in model.modules()]
+        shared_task.add_task(self.task, [self.loaded_clients], modules, lambda: self.server_values.call_count)
 
     @contextlib.contextmanager
     def forbid_weight_changes(self, method_name: str) -> Iterator[None]:
@@ -184,7 +169,7 @@ class ClientEngine:
             self._codec.load_weights(self._initial_weights)
 
     def measure_layout(self, inputs: Any, labels: torch.Tensor) -> Layout:
-        outputs = self._run_probe(inputs)
+        outputs = self._checker.compute_outputs(inputs)
         if not isinstance(outputs, torch.Tensor) or not outputs.is_floating_point():
             raise TaskError("the client model must return one floating-point tensor")
         if outputs.shape[:1] != labels.shape[:1] or outputs.numel() == 0 or labels.numel() == 0:
@@ -204,89 +189,21 @@ class ClientEngine:
 
     def check_model(self, inputs: Any, other_inputs: Any, further_pairs: Iterable[Any] = ()) -> None:
         """Refuse a model that split training would change. The batches share the first of two samples."""
-        check_repeatability(self._model, self._run_probe, inputs)
-        is_random = self._draws_random_numbers(inputs)
-        for index in range(RANDOM_STATE_COUNT if is_random else 1):
-            self._check_independence(
-                functools.partial(self._run_probe, key=(0, 0, index)), inputs, other_inputs
-            )
-        if is_random:
-            self._check_rare_branches(inputs, other_inputs)
-        for pair in (other_inputs, *further_pairs):
-            self._check_sample_pair(pair)
-        self._duplicates_single_row |= has_row_count(inputs, 2) and not self._accepts_single_row(inputs)
-        check_gradient_hooks(self._model)
-        run_pass = functools.partial(self._run_model, self._initial_weights, key=(0, 0, 0))
-        check_auxiliary_losses(self._model, self.task, run_pass, inputs)
-        check_backward_independence(run_pass, self._parameters, inputs, other_inputs)
+        self._checker.check_model(inputs, other_inputs, list(further_pairs))
         if list_model_parts(self._model):
             with self._builder_directory:
                 check_split_model(self.settings, other_inputs)
+        self._half.duplicates_single_row = self._checker.duplicates_single_row
+        self._graph_bytes_per_input_byte = self._checker.measure_graph_ratio(inputs, other_inputs)
         self.is_model_checked = True
-        if self.device.type == "cpu" and self._parameters:  # An accelerator has less memory and more speed.
-            self._probe_graph(inputs, other_inputs)
 
-    def _check_independence(self, run_pass: RunPass, inputs: Any, other_inputs: Any) -> None:
-        """Check that a sample's output does not depend on the other samples.
-
-        With packed sequences, the other samples decide which random numbers a sample's dropout gets.
-        """
-        try:
-            check_sample_independence(run_pass, inputs, other_inputs)
-        except TaskError:
-            for is_inverted in (False, True):
-                with replace_elementwise_noise(self._model, is_inverted):
-                    check_sample_independence(run_pass, inputs, other_inputs)
-
-    def _depends_on_previous_row(self, batches: list[Any]) -> bool:
-        """The first sample may shift the second's random numbers, so a random pass needs other evidence."""
-        if not has_different_row(self._run_probe, batches, 1):
-            return False
-        if not any(map(self._draws_random_numbers, batches)):
-            return True
-        run_pass = functools.partial(self._run_model, self._initial_weights, key=(0, 0, 0))
-        if any(has_previous_row_gradient(run_pass, batch) for batch in batches):
-            return True
-        with disable_training_mode(self._model.modules()), contextlib.suppress(Exception):
-            is_random = any(map(self._draws_random_numbers, batches))
-            return not is_random and has_different_row(self._run_probe, batches, 1)
-        return False
-
-    def _check_rare_branches(self, inputs: Any, other_inputs: Any) -> None:
-        """Refuse a model that mixes samples if a uniform random number is very low or very high."""
-        for draws in map(ExtremeDraws, (False, True)):
-            for index in range(RARE_BRANCH_STATE_COUNT):
-                run_probe = functools.partial(self._run_probe, key=(0, 0, index))
-                try:
-                    self._check_independence(
-                        functools.partial(draws.run_pass, run_probe), inputs, other_inputs
-                    )
-                except TaskError:
-                    raise
-                except Exception:  # The step that takes such a branch reports it.
-                    break
-                if not draws.draw_count:
-                    return
-
-    def _check_sample_pair(self, inputs: Any) -> None:
-        """Refuse a model in which either of the two samples affects the other, as the longer sequence may."""
-        for row in (0, 1) if has_row_count(inputs, 2) else ():
-            batches = (select_rows(inputs, 2, [row, other_row]) for other_row in (0, 1))
-            try:
-                self._check_independence(self._run_probe, *batches)
-                if self._depends_on_previous_row([select_rows(inputs, 2, [first, row]) for first in (0, 1)]):
-                    raise build_mixing_error()
-            except TaskError:
-                raise
-            except Exception:  # The step that uses such a sample reports it.
-                return
-
-    def _accepts_single_row(self, inputs: Any) -> bool:
-        shape = self._run_probe(inputs)[:1].shape
-        try:
-            return self._run_probe(select_rows(inputs, 2, [0])).shape == shape
-        except Exception:
-            return False
+    @functools.cached_property
+    def _checker(self) -> ModelChecker:
+        """Its passes have invented weights, so it has its own instance of a model with the Task's code."""
+        if self._has_pure_model:
+            return ModelChecker(self._half)
+        with self._builder_directory:
+            return ModelChecker(ClientModel(load_task(self.settings), self.device))
 
     def discard_windows(self, window_count: int) -> None:
         """Release the checksums of the first `window_count` windows, which have committed."""
@@ -308,14 +225,17 @@ class ClientEngine:
     ) -> memoryview:
         """Return the activations. With `attempt`, that attempt's backward pass must reproduce them."""
         self.server_values.check_violation()
+        if self.is_model_checked and self.last_loaded_epoch not in self._checked_epochs:
+            self._checker.check_committed_weights(weights)
+            self._checked_epochs.add(self.last_loaded_epoch)
         started_at, is_pure = time.thread_time(), self._is_pure_pass(inputs)
         # PyTorch chooses some kernels by `requires_grad`, so both passes run in the same mode.
         with torch.set_grad_enabled(attempt is not None):
-            outputs = self._run_model(weights, inputs, None if is_pure else key)
+            outputs = self._half.run_pass(weights, inputs, None if is_pure else key)
             activations = self._encode_activations(outputs)
         self._set_output_shape(outputs.shape[1:])
         if not is_pure:
-            self._check_weights(weights)
+            self._half.check_weights(weights)
         if attempt is not None:
             slice_bytes = _count_slice_rows(outputs) * len(activations) // len(outputs)
             self._checksums.verify_activations(attempt, key, split_bytes(activations, slice_bytes))
@@ -335,7 +255,7 @@ class ClientEngine:
         self._model.eval()
         try:
             with torch.no_grad():
-                outputs = self._run_loaded_model(inputs, (0, 0, 0))
+                outputs = self._half.run_loaded_pass(inputs, (0, 0, 0))
             self._set_output_shape(outputs.shape[1:])
             return self._encode_activations(outputs)
         finally:
@@ -362,7 +282,7 @@ class ClientEngine:
         if not self._parameters:
             return torch.empty(0)
         if attempt is None:
-            outputs = self._run_model(weights, inputs, key)
+            outputs = self._half.run_pass(weights, inputs, key)
         else:
             outputs = self._restore_forward_pass(weights, inputs, key, attempt)
         parts = activation_gradients if isinstance(activation_gradients, list) else [activation_gradients]
@@ -376,65 +296,14 @@ class ClientEngine:
             self._codec.load_weights(weights)
             graph.restore_generators()
             return graph.outputs
-        outputs = self._run_model(weights, inputs, key)
+        outputs = self._half.run_pass(weights, inputs, key)
         row_count = _count_slice_rows(outputs)
         slices = outputs.detach().split(row_count) if row_count < len(outputs) else [outputs]
         self._checksums.verify_activations(attempt, key, map(self._encode_activations, slices))
         return outputs
 
-    def _probe_graph(self, inputs: Any, other_inputs: Any) -> None:
-        run_pass = functools.partial(self._run_model, self._initial_weights, inputs, (0, 0, 0))
-        run_other_pass = functools.partial(self._run_model, self._initial_weights, other_inputs, (1, 0, 0))
-        # Autograd raises for an overwritten tensor, and for one without a storage. Training reports the rest.
-        with contextlib.suppress(Exception), torch.enable_grad():
-            input_bytes = count_input_bytes(inputs)
-            if input_bytes and is_graph_reusable(self._model, run_pass, run_other_pass):
-                self._graph_bytes_per_input_byte = measure_graph_bytes(self._model, run_pass) / input_bytes
-
-    def _run_probe(self, inputs: Any, key: ChunkKey = (0, 0, 0)) -> torch.Tensor:
-        with torch.no_grad():
-            outputs = self._run_model(self._initial_weights, inputs, key)
-        self._check_weights(self._initial_weights)
-        return outputs
-
     def _is_pure_pass(self, inputs: Any) -> bool:
         return type(inputs) is torch.Tensor and has_only_pure_layers(self._model)
 
-    def _run_model(self, weights: memoryview, inputs: Any, key: ChunkKey | None) -> torch.Tensor:
-        """Run the client half. If `key` is None, the random generators are not seeded."""
-        self._codec.load_weights(weights)
-        return self._run_loaded_model(inputs, key)
-
-    def _run_loaded_model(self, inputs: Any, key: ChunkKey | None) -> torch.Tensor:
-        if self._duplicates_single_row and has_row_count(inputs, 1):
-            return self._run_loaded_model(select_rows(inputs, 1, [0, 0]), key)[:1]
-        if key:
-            self._seed_pass(key)
-        outputs: torch.Tensor = run_client_model(
-            self._model, self._copy_to_device(inputs), self.training, self.device
-        )
-        return outputs
-
-    def _seed_pass(self, key: ChunkKey) -> None:
-        keys = (self.training.seed, "client pass", *key)
-        seed_generators(self.device, *keys)
-        self._model_generators.seed_all(*keys)
-
-    def _draws_random_numbers(self, inputs: Any) -> bool:
-        self._seed_pass((0, 0, 0))
-        states = sample_generators(self.device), self._model_generators.encode_states()
-        self._run_probe(inputs)
-        return states != (sample_generators(self.device), self._model_generators.encode_states())
-
-    def _check_weights(self, weights: memoryview) -> None:
-        if name := self._codec.find_changed_tensor(weights):
-            raise build_mutation_error(name)
-
     def _encode_activations(self, outputs: torch.Tensor) -> memoryview:
         return encode_rows(outputs, self.training.activation_dtype)
-
-    def _copy_to_device(self, inputs: Any) -> Any:
-        """Copy even on the CPU: an in-place first layer must not change the inputs of the backward pass."""
-        if isinstance(inputs, torch.Tensor):
-            return inputs.to(self.device, copy=True)
-        return tree_map_only(torch.Tensor, self._copy_to_device, inputs)

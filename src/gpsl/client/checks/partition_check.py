@@ -1,0 +1,164 @@
+"""Compares a batch's outputs and weight gradient with those of its parts, each on a new module.
+
+That is what split training needs of the client half, whatever makes them differ: batch statistics, a row's
+position, the number of rows, a cache of the first batch, or a gradient hook.
+"""
+
+import contextlib
+import itertools
+from collections.abc import Iterator, Sequence
+from typing import Any
+
+import torch
+from msgspec.structs import replace
+
+from gpsl.client.checks.backward_check import MODEL_TOLERANCE, PARAMETER_TOLERANCE, build_backward_error
+from gpsl.client.checks.constant_noise import ConstantNoise
+from gpsl.client.checks.model_check import MAX_RELATIVE_DIFFERENCE, build_mixing_error
+from gpsl.client.checks.probe_model import PassValues, ProbeModel
+from gpsl.client.passes.pass_cache import count_input_bytes
+from gpsl.client.passes.row_selection import select_rows
+from gpsl.errors import TaskError
+
+MAX_PAIR_BYTES = 4 * 2**20
+"""A host may lack the memory for a backward pass over more than two larger samples."""
+LOW_PRECISION_TOLERANCE = 0.05
+"""For 16-bit weights or outputs, and for a GPU, whose convolutions round to 10 bits."""
+ROUNDING_SCALE = 1e-5
+ROUNDING_FACTOR = 4
+"""A difference must be this multiple of the one that a perturbation by `ROUNDING_SCALE` causes."""
+REPETITION_SCALE = 1e-3
+REPETITION_COUNT = 2
+"""Rounding can move a value across a threshold. A difference must repeat with slightly other weights."""
+
+
+def check_partitions(probe: ProbeModel, weights: memoryview, pair: Any, may_duplicate: bool) -> None:
+    """Raise `TaskError` for a difference. With `may_duplicate`, first try a single row as two equal rows."""
+    model, chunk_size = probe.model, probe.model.training.client_chunk_size
+    is_large = count_input_bytes(pair) > MAX_PAIR_BYTES or chunk_size in (1, 2)
+    with _remove_noise(probe, weights, pair) as is_deterministic:
+        if not is_deterministic:
+            model.duplicates_single_row |= may_duplicate and not _accepts_single_row(probe, weights, pair)
+            return
+        if not is_large:
+            with contextlib.suppress(_PassError):  # Training reports it.
+                _Comparison(probe, weights, select_rows(pair, 2, [0, 0, 1, 1, 1]), (2, 3)).check_parts()
+        batch, sizes = (pair, (1, 1)) if is_large else (select_rows(pair, 2, [0, 1, 1]), (1, 2))
+        if may_duplicate and not model.duplicates_single_row:
+            try:
+                return _Comparison(probe, weights, batch, sizes).check_parts()
+            except (TaskError, _PassError):
+                model.duplicates_single_row = True
+        with contextlib.suppress(_PassError):
+            _Comparison(probe, weights, batch, sizes).check_parts()
+
+
+@contextlib.contextmanager
+def _remove_noise(probe: ProbeModel, weights: memoryview, inputs: Any) -> Iterator[bool]:
+    """Yield whether the block's passes draw no random number. They also run without mixed precision."""
+    model, noise = probe.model, ConstantNoise(probe.model.device)
+
+    def run_pass(context: contextlib.AbstractContextManager[object]) -> None:
+        with context:
+            probe.compute_values(weights, inputs, probe.draw_row_gradients(weights, inputs))
+
+    def is_deterministic(context: contextlib.AbstractContextManager[object]) -> bool:
+        with contextlib.suppress(Exception):  # A custom operator may not support a dispatch mode.
+            return not probe.draws_random_numbers(lambda: run_pass(context))
+        return False
+
+    with contextlib.ExitStack() as stack:
+        stack.callback(setattr, model, "training", model.training)
+        model.training = replace(model.training, client_mixed_precision=False)
+        for mode in (contextlib.nullcontext(), probe.disable_training_mode()):
+            probe.reset_state()
+            stack.enter_context(mode)
+            for context in (contextlib.nullcontext(), noise):
+                if is_deterministic(context):
+                    with context:
+                        yield True
+                    return
+    yield False
+
+
+def _accepts_single_row(probe: ProbeModel, weights: memoryview, pair: Any) -> bool:
+    """Other random numbers also make this False, which costs only time."""
+    try:
+        with torch.no_grad():
+            first, second = (probe.model.run_pass(weights, select_rows(pair, 2, x)) for x in ([0], [0, 0]))
+        return first.shape == second[:1].shape and not has_other_outputs(first, second[:1])
+    except Exception:
+        return False
+
+
+def has_other_outputs(first: torch.Tensor, second: torch.Tensor) -> bool:
+    return bool((first.float() - second.float()).norm() > MAX_RELATIVE_DIFFERENCE * first.float().norm())
+
+
+class _PassError(Exception):
+    """The model raises for some number of rows, or returns another shape."""
+
+
+class _Comparison:
+    def __init__(self, probe: ProbeModel, weights: memoryview, batch: Any, sizes: Sequence[int]) -> None:
+        self._probe, self._weights, self._batch = probe, weights, batch
+        bounds = list(itertools.accumulate(sizes, initial=0))
+        self._rows = list(range(bounds[-1]))
+        self._parts = [self._rows[start:end] for start, end in itertools.pairwise(bounds)]
+        self._sizes = [parameter.numel() for parameter in probe.model.parameters]
+
+    def check_parts(self) -> None:
+        with _convert_pass_errors():
+            self._probe.reset_state()
+            gradients = self._probe.draw_row_gradients(self._weights, self._batch)
+        for row_gradients in (gradients, 0 * gradients) if self._sizes else (gradients,):
+            if not self._find_difference(self._weights, row_gradients):
+                continue
+            for seed in range(REPETITION_COUNT):
+                weights = self._probe.perturb_weights(self._weights, REPETITION_SCALE, seed, False)
+                if not (error := self._find_difference(weights, row_gradients, measures_rounding=True)):
+                    break
+            else:
+                assert error
+                raise error
+
+    def _find_difference(
+        self, weights: memoryview, row_gradients: torch.Tensor, measures_rounding: bool = False
+    ) -> TaskError | None:
+        whole = nearby = self._run_rows(weights, row_gradients, self._rows)
+        if measures_rounding:
+            nearby_weights = self._probe.perturb_weights(weights, ROUNDING_SCALE, 0, False)
+            nearby = self._run_rows(nearby_weights, row_gradients, self._rows)
+        parts = [self._run_rows(weights, row_gradients, rows) for rows in self._parts]
+        difference = torch.cat([part.outputs for part in parts]) - whole.outputs
+        limit = self._get_tolerance() * whole.outputs.norm()
+        if difference.norm() > limit + ROUNDING_FACTOR * (nearby.outputs - whole.outputs).norm():
+            return build_mixing_error()
+        gradients = torch.stack([values.gradient for values in (whole, nearby, *parts)])
+        model_limit = MODEL_TOLERANCE * gradients[2:].norm(dim=1).sum()
+        for values in gradients.split(self._sizes, dim=1) if self._sizes else ():
+            limit = PARAMETER_TOLERANCE * values[2:].norm(dim=1).sum() + model_limit
+            if (values[2:].sum(0) - values[0]).norm() > limit + ROUNDING_FACTOR * values[:2].diff(
+                dim=0
+            ).norm():
+                return build_backward_error()
+        return None
+
+    def _get_tolerance(self) -> float:
+        model = self._probe.model
+        is_narrow = any(x.is_floating_point() and x.element_size() < 4 for x in model.module.parameters())
+        return LOW_PRECISION_TOLERANCE if is_narrow or model.device.type != "cpu" else MAX_RELATIVE_DIFFERENCE
+
+    def _run_rows(self, weights: memoryview, row_gradients: torch.Tensor, rows: list[int]) -> PassValues:
+        self._probe.reset_state()
+        with _convert_pass_errors():
+            inputs = select_rows(self._batch, len(self._rows), rows)
+            return self._probe.compute_values(weights, inputs, row_gradients[rows])
+
+
+@contextlib.contextmanager
+def _convert_pass_errors() -> Iterator[None]:
+    try:
+        yield
+    except Exception as error:
+        raise _PassError from error

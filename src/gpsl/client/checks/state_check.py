@@ -1,0 +1,133 @@
+"""Refuses a client half in which one pass affects a later one. Each client takes other passes.
+
+A cache of frozen weights or of constants passes, and so does a counter or a log that no pass reads.
+"""
+
+import io
+from collections.abc import Iterator
+from typing import Any, NoReturn
+
+import numpy as np
+import torch
+from torch.utils._pytree import tree_leaves
+
+from gpsl.client.checks.partition_check import has_other_outputs
+from gpsl.client.checks.probe_model import PassValues, ProbeModel
+from gpsl.client.passes.row_selection import select_rows
+from gpsl.errors import TaskError
+from gpsl.model.splitting.model_part import list_model_parts
+from gpsl.model.state.mutable_state import MISSING, Change, MappingHolder, MutableState, has_equal_elements
+
+_ADVICE = "but each client takes other passes; move that layer to the server model"
+
+
+def check_first_pass(probe: ProbeModel, weights: memoryview, later_weights: memoryview, pair: Any) -> None:
+    """A pass must be that of a new module, after one with other samples and other trainable weights."""
+    first, second = (select_rows(pair, 2, [row, row]) for row in (0, 1))
+    try:
+        probe.reset_state()
+        row_gradients = probe.draw_row_gradients(later_weights, second)
+        probe.reset_state()
+        expected = probe.compute_values(later_weights, second, row_gradients)
+        probe.reset_state()
+        state = probe.record_state()
+        probe.compute_values(weights, first, row_gradients)
+    except Exception:  # The step that uses such a sample reports it.
+        return
+    paths = sorted({change.path for change in state.list_changes()})
+    if _has_other_values(probe, later_weights, second, row_gradients, expected):
+        raise TaskError(
+            f"the client model keeps state in {', '.join(paths[:3]) or 'an attribute'} that depends on the "
+            f"samples or the trainable weights of an earlier pass, {_ADVICE}, or compute it in every pass"
+        )
+
+
+def check_repeated_changes(probe: ProbeModel, weights: memoryview, inputs: Any) -> None:
+    """No pass may read a value that every pass changes, even if it has no effect yet."""
+    probe.reset_state()
+    try:
+        row_gradients = probe.draw_row_gradients(weights, inputs)
+        probe.compute_values(weights, inputs, row_gradients)
+        # The code around a cut may count for the server half. `check_split_model` covers it.
+        state = probe.record_state(part.cut for part in list_model_parts(probe.model.module).values())
+        expected = probe.compute_values(weights, inputs, row_gradients)
+    except Exception:  # Training reports it.
+        return
+    if not (changes := _replace_changing_values(state)):
+        return
+    for change in changes:
+        change.holder.write_value(change.key, change.after)
+    is_read = _has_other_values(probe, weights, inputs, row_gradients, expected)
+    state.undo_changes()
+    if is_read:
+        paths = sorted({x.path for x in changes if x.after.is_read} or {x.path for x in changes})
+        raise TaskError(
+            f"the client model keeps state in an attribute: each pass changes and reads "
+            f"{', '.join(paths[:3])}, {_ADVICE}"
+        )
+
+
+def _has_other_values(
+    probe: ProbeModel, weights: memoryview, inputs: Any, row_gradients: torch.Tensor, expected: PassValues
+) -> bool:
+    try:
+        return any(map(has_other_outputs, expected, probe.compute_values(weights, inputs, row_gradients)))
+    except Exception:
+        return True
+
+
+def _replace_changing_values(state: MutableState) -> list[Change]:
+    """Return changes that replace each iterator and each changed value by a `_WriteOnlyValue`."""
+    keys, owner_ids = set(), set()
+    for change in state.list_changes():
+        if not isinstance(holder := change.holder, MappingHolder):
+            owner_ids |= set() if _is_equal(change.before, change.after) else {id(holder.owner)}
+        elif change.before is MISSING:
+            owner_ids |= {id(holder.owner)} if len(holder.read_content()) > len(holder.content) else set()
+        elif change.after is not MISSING and not _is_equal(change.before, change.after):
+            keys.add((holder, change.key))
+    return [
+        Change(holder, key, value, _WriteOnlyValue())
+        for holder in state.holders
+        for key, value in (holder.content.items() if isinstance(holder, MappingHolder) else ())
+        if (holder, key) in keys
+        or id(value) in owner_ids
+        or (issubclass(type(value), Iterator) and not issubclass(type(value), io.IOBase))
+    ]
+
+
+def _is_equal(first: Any, second: Any) -> bool:
+    """Compare the numbers in two values. A pass may create any other object anew."""
+    leaves, other_leaves = tree_leaves(first), tree_leaves(second)
+    return len(leaves) == len(other_leaves) and all(map(_is_equal_leaf, leaves, other_leaves))
+
+
+def _is_equal_leaf(first: Any, second: Any) -> bool:
+    if type(first) is not type(second):
+        return False
+    if isinstance(first, np.ndarray) or (isinstance(first, torch.Tensor) and first.layout is torch.strided):
+        return has_equal_elements(first, second)
+    return not isinstance(first, int | float | np.number) or repr(first) == repr(second)
+
+
+class _WriteOnlyValue:
+    """Accepts the updates of a counter, an average or a log. Any other use raises."""
+
+    is_read = False
+
+    def _update(self, *_: object, **__: object) -> "_WriteOnlyValue":
+        return self
+
+    def _ignore(self, *_: object) -> None:
+        pass
+
+    def _refuse(self, *_: object) -> NoReturn:
+        self.is_read = True
+        raise TypeError("the value is read")
+
+    __add__ = __sub__ = __mul__ = __rmul__ = __truediv__ = add_ = lerp_ = mul_ = _update
+    __setitem__ = add = append = extend = _ignore
+    __bool__ = __eq__ = __ne__ = __lt__ = __le__ = __gt__ = __ge__ = __mod__ = __next__ = __len__ = _refuse
+
+    def __hash__(self) -> int:
+        self._refuse()

@@ -1,0 +1,290 @@
+"""Finds and reverts the changes that code makes to the Python objects that some roots reach.
+
+The search follows containers, attributes, closures and the global variables of the user's modules. It keeps
+shallow copies, and the content of small tensors and arrays. It misses the state of an extension's object.
+"""
+
+import functools
+import operator
+import queue
+import types
+from collections import OrderedDict, deque
+from collections.abc import Callable, Hashable, Iterable, Iterator
+from typing import Any, NamedTuple
+
+import numpy as np
+import torch
+
+from gpsl.model.object_kinds import (
+    MAX_SEARCHED_ITEMS,
+    is_process_local,
+    is_searched_module,
+    is_user_module,
+    list_slot_names,
+)
+from gpsl.model.private_generators import iterate_code_names
+from gpsl.model.splitting.model_part import Cut
+from gpsl.model.state.namespaces import ObjectAttributes
+from gpsl.model.task import Task
+
+MAX_ARRAY_BYTES = 2**16
+"""A larger tensor or array holds samples or weights, so only its replacement is found."""
+MISSING: Any = object()
+"""The value of an absent key."""
+
+_CACHE_TYPE = type(functools.cache(int))
+_LEAF_TYPES = frozenset({str, bytes, int, float, bool, types.NoneType, torch.dtype, torch.device})
+_SEARCHED_TYPES = (Task, torch.nn.Module, torch.utils.data.Dataset, types.SimpleNamespace)
+
+
+class Holder:
+    """A mutable object with its recorded content. Except in a mapping, that is one value, with key None."""
+
+    def __init__(self, owner: Any, path: str) -> None:
+        self.owner, self.path = owner, path
+        self.content = self.read_content()
+
+    def read_content(self) -> Any:
+        raise NotImplementedError
+
+    def list_changes(self) -> list["Change"]:
+        raise NotImplementedError
+
+    def write_value(self, key: Hashable, value: Any) -> None:
+        raise NotImplementedError
+
+
+class Change(NamedTuple):
+    holder: Holder
+    key: Hashable
+    before: Any
+    after: Any
+
+    @property
+    def path(self) -> str:
+        return self.holder.path if self.key is None else _join_path(self.holder.path, self.key)
+
+
+class MappingHolder(Holder):
+    def __init__(self, owner: Any, path: str, names: set[str] | None = None) -> None:
+        """`names` restricts a module's namespace to the variables that the searched code names."""
+        self.names = names
+        super().__init__(owner, path)
+
+    def read_content(self) -> dict[Any, Any]:
+        if self.names is not None:
+            return {name: self.owner[name] for name in self.names if name in self.owner}
+        return dict(dict.items(self.owner) if isinstance(self.owner, dict) else self.owner)
+
+    def list_changes(self) -> list[Change]:
+        before = self.content
+        after = self.owner if self.names is None and type(self.owner) is dict else self.read_content()
+        if _has_same_items(before, after) and _has_same_items(before.values(), after.values()):
+            return []
+        changes = (Change(self, x, before.get(x, MISSING), after.get(x, MISSING)) for x in before | after)
+        return [change for change in changes if change.before is not change.after and not _is_import(change)]
+
+    def write_value(self, key: Hashable, value: Any) -> None:
+        base_types = (OrderedDict, dict, type(self.owner))  # A subclass may convert or refuse the value.
+        base: Any = next(kind for kind in base_types if isinstance(self.owner, kind))
+        if value is not MISSING:
+            base.__setitem__(self.owner, key, value)
+        elif key in self.owner:
+            base.__delitem__(self.owner, key)
+
+
+class _ClassHolder(MappingHolder):
+    def read_content(self) -> dict[Any, Any]:
+        return {name: value for name, value in vars(self.owner).items() if not name.startswith("__")}
+
+    def write_value(self, key: Any, value: Any) -> None:
+        if value is not MISSING:
+            type.__setattr__(self.owner, key, value)
+        elif key in vars(self.owner):
+            type.__delattr__(self.owner, key)
+
+
+class _SequenceHolder(Holder):
+    def read_content(self) -> list[Any]:
+        return list(self.owner)
+
+    def list_changes(self) -> list[Change]:
+        is_same = _has_same_items(self.content, self.owner)
+        return [] if is_same else [Change(self, None, self.content, self.read_content())]
+
+    def write_value(self, key: Hashable, value: Any) -> None:
+        self.owner.clear()
+        (self.owner.update if isinstance(self.owner, set) else self.owner.extend)(value)
+
+
+class _ArrayHolder(Holder):
+    def read_content(self) -> Any:
+        return self.owner.detach().clone() if torch.is_tensor(self.owner) else self.owner.copy()
+
+    def list_changes(self) -> list[Change]:
+        is_same = has_equal_elements(self.content, self.owner)
+        return [] if is_same else [Change(self, None, self.content, self.read_content())]
+
+    def write_value(self, key: Hashable, value: Any) -> None:
+        if not torch.is_tensor(self.owner):
+            self.owner[...] = value.reshape(self.owner.shape)
+        elif (value.shape, value.dtype) == (self.owner.shape, self.owner.dtype):
+            self.owner.data.copy_(value)
+        else:
+            self.owner.data = value.clone()
+
+
+class MutableState:
+    def __init__(self, task_class: type) -> None:
+        self.holders: list[Holder] = []
+        self._is_user_module: Callable[[object], bool] = lambda name: is_user_module(str(name), task_class)
+        self._visited: dict[int, object] = {}
+        self._named_globals: dict[int, MappingHolder] = {}
+
+    def add_roots(self, roots: dict[str, object], ignored: Iterable[object] = ()) -> None:
+        """Record the present content of what `roots` reach, but not through an object of `ignored`."""
+        self._visited |= {id(value): value for value in ignored}
+        pending: deque[tuple[str, object]] = deque(roots.items())
+        while pending:
+            path, value = pending.popleft()
+            if type(value) not in _LEAF_TYPES and id(value) not in self._visited:
+                self._visited[id(value)] = value
+                pending.extend(self._visit_value(path, value))
+
+    def list_changes(self) -> list[Change]:
+        return [change for holder in self.holders for change in holder.list_changes()]
+
+    def undo_changes(self) -> None:
+        for change in self.list_changes():
+            change.holder.write_value(change.key, change.before)
+
+    def accept_changes(self) -> None:
+        for holder in self.holders:
+            holder.content = holder.read_content()
+
+    def replace_method_caches(self) -> None:
+        """Give each method with `functools.cache` an empty cache, as a new instance has. That is a change."""
+        for holder in self.holders:
+            for name, value in holder.content.items() if type(holder) is _ClassHolder else ():
+                if type(value) is _CACHE_TYPE:
+                    decorate = functools.lru_cache(**value.cache_parameters())
+                    holder.write_value(name, decorate(value.__wrapped__))
+
+    def _visit_value(self, path: str, value: Any) -> Iterator[tuple[str, object]]:
+        kind: Any = type(value)  # `isinstance` would run a proxy's `__class__` property.
+        if issubclass(kind, dict):
+            yield from self._add_mapping(MappingHolder(value, path))
+        elif issubclass(kind, list | set | deque | tuple | frozenset):
+            if not issubclass(kind, tuple | frozenset):
+                self.holders.append(_SequenceHolder(value, path))
+            if len(value) <= MAX_SEARCHED_ITEMS:
+                yield from ((f"{path}[{index}]", item) for index, item in enumerate(value))
+        elif issubclass(kind, torch.Tensor | np.ndarray):
+            if _is_small_array(value):
+                self.holders.append(_ArrayHolder(value, path))
+            for name in ("_backward_hooks", "_post_accumulate_grad_hooks", "__dict__"):
+                yield path, getattr(value, name, None) or None
+        elif issubclass(kind, type):
+            if self._is_user_module(value.__module__):
+                self.holders.append(_ClassHolder(value, value.__name__))
+                yield from ((_join_path(value.__name__, key), x) for key, x in vars(value).items())
+                yield path, value.__bases__
+        elif kind is types.ModuleType:
+            if self._is_user_module(value.__name__):
+                self._visited |= {id(x): x for name, x in vars(value).items() if name.startswith("__")}
+                yield value.__name__, vars(value)
+        elif kind is types.FunctionType:
+            yield from self._visit_function(value)
+        elif kind is types.CellType:
+            yield from self._add_mapping(MappingHolder(ObjectAttributes(value, ["cell_contents"]), path))
+        else:
+            yield from ((path, getattr(value, name, None)) for name in _WRAPPED_NAMES.get(kind, ()))
+        if _is_searched_instance(value, self._is_user_module(kind.__module__)):
+            if slot_names := list_slot_names(kind):
+                yield from self._add_mapping(MappingHolder(ObjectAttributes(value, slot_names), path))
+            if kind.__dictoffset__:
+                yield path, object.__getattribute__(value, "__dict__")
+            yield path, kind
+
+    def _add_mapping(self, holder: MappingHolder) -> Iterator[tuple[str, object]]:
+        self.holders.append(holder)
+        if len(holder.content) <= MAX_SEARCHED_ITEMS:
+            yield from ((_join_path(holder.path, key), value) for key, value in holder.content.items())
+
+    def _visit_function(self, function: types.FunctionType) -> Iterator[tuple[str, object]]:
+        namespace, path = function.__globals__, function.__qualname__
+        yield from zip(function.__code__.co_freevars, function.__closure__ or (), strict=True)
+        if not self._is_user_module(module_name := namespace.get("__name__")):
+            return
+        yield from ((path, values) for values in (function.__defaults__, function.__kwdefaults__))
+        yield path, vars(function)
+        if id(namespace) not in self._visited:
+            if not (holder := self._named_globals.get(id(namespace))):
+                holder = self._named_globals[id(namespace)] = MappingHolder(
+                    namespace, str(module_name), set()
+                )
+                self.holders.append(holder)
+            assert holder.names is not None
+            for name in set(iterate_code_names(function.__code__)) - holder.names:
+                holder.names.add(name)
+                if name in namespace and not name.startswith("__"):
+                    holder.content[name] = namespace[name]
+                    yield name, namespace[name]
+
+
+_WRAPPED_NAMES: dict[type, tuple[str, ...]] = {
+    types.MethodType: ("__func__", "__self__"),
+    types.BuiltinMethodType: ("__self__",),
+    functools.partial: ("func", "args", "keywords"),
+    functools.cached_property: ("func",),
+    property: ("fget", "fset"),
+    staticmethod: ("__func__",),
+    classmethod: ("__func__",),
+    _CACHE_TYPE: ("__wrapped__",),
+    torch.nn.modules.module._WrappedHook: ("hook",),
+    Cut: ("model",),
+}
+
+
+def has_equal_elements(first: Any, second: Any) -> bool:
+    """Compare two tensors or two arrays. NaN equals NaN."""
+    if (first.shape, first.dtype) != (second.shape, second.dtype):
+        return False
+    if not torch.is_tensor(first):
+        return bool(first.tobytes() == second.tobytes())
+    return torch.equal(first, second) or bool(((first == second) | (first.isnan() & second.isnan())).all())
+
+
+def _is_small_array(value: Any) -> bool:
+    if type(value) is np.ndarray:
+        return value.nbytes <= MAX_ARRAY_BYTES and value.flags.writeable
+    is_dense = type(value) is torch.Tensor and value.layout is torch.strided
+    is_plain = is_dense and not (value.is_meta or value.is_nested or value.is_quantized)
+    return is_plain and not value.is_inference() and value.nbytes <= MAX_ARRAY_BYTES
+
+
+def _is_searched_instance(value: object, is_user_class: bool) -> bool:
+    """Another thread may use a library's object that owns a file or a thread."""
+    kind = type(value)
+    if issubclass(kind, (type, types.ModuleType, torch.Tensor, queue.Queue)):
+        return False
+    if is_user_class or issubclass(kind, _SEARCHED_TYPES):
+        return not kind.__module__.startswith("gpsl.data.")
+    return is_searched_module(kind.__module__) and not is_process_local(value, None)
+
+
+def _has_same_items(first: Any, second: Any) -> bool:
+    return len(first) == len(second) and all(map(operator.is_, first, second))
+
+
+def _is_import(change: Change) -> bool:
+    """Only a submodule's first import sets its attribute in the package."""
+    return type(change.after) is types.ModuleType and change.after.__name__ == _join_path(
+        change.holder.content.get("__name__"), change.key
+    )
+
+
+def _join_path(path: object, key: object) -> str:
+    if key in ("_modules", "_buffers", "_parameters", "cell_contents") if type(key) is str else False:
+        return str(path)
+    return f"{path}.{key}" if type(key) is str else f"{path}[{key if type(key) is int else '...'}]"
