@@ -28,7 +28,7 @@ def expect_refusal(is_refused):
 def test_only_an_epoch_with_a_redrawn_split_is_refused(tmp_path, epoch, marker, is_refused, request_kind):
     allocation = open_epoch(start_worker(tmp_path / "old", 3, **store_random_split({})), epoch, head_count=4)
     allocation = msgspec.structs.replace(
-        allocation, probe_magnitude=None, content_probes=allocation.content_probes + marker
+        allocation, probe_magnitude=None, content_probes=allocation.content_probes[:8] + marker
     )
     worker = start_worker(tmp_path / "new", 3, **store_random_split({}))
     for _ in range(2):

@@ -68,6 +68,14 @@ def test_changed_sample_is_reported_although_the_leader_does_not_hold_its_row(tm
     assert [report.ranges for report in reports if report] == [[(40, 48)]]
 
 
+def test_renewed_key_withdraws_only_the_changed_rows(tmp_path):
+    allocation, indices = upload_epoch(start_uploader(tmp_path, dataset := ChangingSamples()))
+    worker = start_worker(tmp_path, epochs=3, salt=b"renewed", load_dataset=lambda _: dataset)
+    worker._engine.training = replace(worker._engine.training, client_chunk_size=CHUNK_SIZE)
+    dataset.numbers[indices[42]] = 777
+    assert list_changed_ranges(worker, allocation) == [(40, 48)]
+
+
 def test_restored_sample_is_reported(tmp_path):
     worker = start_uploader(tmp_path, dataset := ChangingSamples())
     dataset.errors[list_indices(worker)[99]] = FileNotFoundError()

@@ -168,6 +168,8 @@ def test_input_magnitude_is_probed_again_only_if_the_data_has_changed(tmp_path):
     inputs[5::12, 0] = 3000
 
     class CountingDataset(TensorDataset):
+        has_fixed_order = True  # Otherwise each inventory hashes all samples.
+
         def __getitem__(self, index):
             loaded_rows.append(index)
             return super().__getitem__(index)

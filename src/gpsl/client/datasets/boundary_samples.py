@@ -4,12 +4,14 @@ The step's tail must stay out of its head. The head of a run's last step must st
 perhaps months later, so its fingerprints are stored. Format 1 is `_Head` in MessagePack.
 """
 
+from collections.abc import Callable
 from pathlib import Path
 from typing import Literal
 
 import msgspec
 
 from gpsl.client.datasets.content_probes import is_other_content, probe_content
+from gpsl.client.datasets.order_proofs import decode_proof
 from gpsl.client.datasets.row_reader import RowReader
 from gpsl.client.datasets.sample_list import SampleList
 from gpsl.client.datasets.sample_loader import SampleLoader
@@ -54,7 +56,13 @@ class BorrowedSamples:
         fingerprints = compute_signature(reader).fingerprints | compute_fingerprints(reader, head)
         self._file.write_value(_Head(1, epoch, head, fingerprints))
 
-    def find_rows(self, allocation: Allocation, head: list[int], loader: SampleLoader) -> list[int]:
+    def find_rows(
+        self,
+        allocation: Allocation,
+        head: list[int],
+        loader: SampleLoader,
+        has_same_inputs: Callable[[], bool],
+    ) -> list[int]:
         """Return the rows in `loader` of the samples that had the rows `head` in `allocation`."""
         saved, former_count, row_count = self._file.read_value(), allocation.sample_count, loader.row_count
         found_rows: dict[int, int] = {}
@@ -66,6 +74,8 @@ class BorrowedSamples:
                 if max_rows < row_count and 2 * len(found_rows) < len(saved.fingerprints):
                     raise SamplesReorderedError
                 return [found_rows[row] for row in head if row in found_rows]  # The others were removed.
+        elif decode_proof(allocation) and not has_same_inputs():
+            raise SamplesReorderedError
         if 2 * len(found_rows) < len(head):  # The ledger's probes tolerate a new normalization.
             current = probe_content(loader, SampleList.from_dataset(former_count, None)).values
             committed = allocation.content_probes[: len(current)]  # 0.4.0 may have appended a marker.

@@ -82,9 +82,15 @@ def probe_recurring_magnitude(loader: SampleLoader, samples: SampleList) -> floa
 
 def is_other_content(first: bytes, second: bytes) -> bool:
     """Return whether most of the probes differ that were readable both times."""
+    changed_count, compared_count = count_changed_probes(first, second)
+    return 2 * changed_count > compared_count
+
+
+def count_changed_probes(first: bytes, second: bytes) -> tuple[int, int]:
+    """Return how many probes differ, and how many were readable both times."""
     pairs = zip(memoryview(first).cast("b"), memoryview(second).cast("b"), strict=False)
     differences = [abs(a - b) > TOLERANCE_UNITS for a, b in pairs if UNREADABLE not in (a, b)]
-    return 2 * sum(differences) > len(differences)
+    return sum(differences), len(differences)
 
 
 def _probe_nonzero_labels(loader: SampleLoader, samples: SampleList) -> list[float]:

@@ -1,5 +1,6 @@
 """Lists a client's samples for a new epoch, with those that its boundary step must not repeat."""
 
+import functools
 import itertools
 
 import numpy as np
@@ -9,6 +10,7 @@ from gpsl.client.datasets.content_probes import probe_content, probe_recurring_m
 from gpsl.client.datasets.open_epochs import EpochData, OpenEpochs
 from gpsl.client.datasets.row_reader import RowReader
 from gpsl.client.datasets.sample_list import (
+    SampleList,
     read_sample_ids,
 )
 from gpsl.client.datasets.sample_loader import (
@@ -78,8 +80,15 @@ class InventoryTaker:
             tail = self._find_tail_samples(previous_tail, previous, data)
         samples = data.current_list
         samples.save(epochs.lists_directory)
-        data.content_probes, probe_magnitude, data.label_magnitude = probe_content(data.loader, samples)
-        data_key = samples.digest, data.content_probes, probe_magnitude
+        probes, probe_magnitude, data.label_magnitude = probe_content(data.loader, samples)
+        if not (is_repeated and data.content_probes.startswith(probes) and data.content_probes):
+            allocation = Allocation(
+                request.epoch, samples.sample_count, samples.digest, content_probes=probes
+            )
+            data.content_probes = epochs.orders.record_inventory(
+                data.loaded_dataset, samples, allocation, previous_allocation
+            )
+        data_key = samples.digest, probes, probe_magnitude
         if data_key not in self._recurring_magnitudes:
             self._recurring_magnitudes = {data_key: probe_recurring_magnitude(data.loader, samples)}
         input_magnitude = max(probe_magnitude, self._recurring_magnitudes[data_key])
@@ -102,6 +111,7 @@ class InventoryTaker:
             is_moved = any(
                 new not in (old, None) for old, new in zip(previous_tail, tail_candidates, strict=True)
             )
+        has_same_ids = previous_allocation is not None and previous_allocation.digest == samples.digest
         head_candidates = list_head_candidates(
             samples.sample_count, seed, request.epoch, client, request.head_candidate_count, tail_candidates
         )
@@ -119,7 +129,7 @@ class InventoryTaker:
             data.content_probes,
             input_magnitude,
             data.label_magnitude,
-            samples.ids is None and is_moved,
+            is_moved and (samples.ids is None or has_same_ids),
             probe_magnitude,
             data.split_summary,
             tuple(tail_candidates),
@@ -154,19 +164,34 @@ class InventoryTaker:
         if not head:
             return []
         if samples.ids is None:
-            return self._borrowed_samples.find_rows(allocation, head, data.loader)
+            former = SampleList.from_dataset(allocation.sample_count, None)
+            has_same_inputs = functools.partial(
+                self._epochs.orders.has_same_inputs, data.loaded_dataset, former, allocation
+            )
+            return self._borrowed_samples.find_rows(allocation, head, data.loader, has_same_inputs)
         former = samples
         if read_sample_ids(directory, allocation.digest) is None:
             former = samples.remove_added_samples(allocation.digest, allocation.sample_count)
         previous = former.resolve_digest(allocation.digest, allocation.sample_count, directory)
         if previous is former and former.digest != allocation.digest:  # Another salt verifies little.
             self._epochs.resolve_list(data, former, allocation)
-        return previous.translate_indices(head, samples)
+        return self._rename_samples(previous, allocation, data).translate_indices(head, samples)
+
+    def _rename_samples(
+        self, samples: SampleList, allocation: Allocation | None, data: EpochData
+    ) -> SampleList:
+        """Return the `samples` of `allocation` with the ids that they have in `data`, which is selected."""
+        assert allocation
+        ids = self._epochs.orders.rename_ids(
+            data.loaded_dataset, samples.ids, allocation, must_be_certain=False
+        )
+        return SampleList(ids, len(ids), {}) if ids else samples
 
     def _find_tail_samples(self, tail: list[int], previous: EpochData, data: EpochData) -> list[int]:
         """Return the indices in `data` of the samples `tail` of `previous`. `data` stays selected."""
         if data.current_list.ids is not None or previous.committed_list.ids is not None:
-            return previous.committed_list.translate_indices(tail, data.current_list)
+            former = self._rename_samples(previous.committed_list, previous.allocation, data)
+            return former.translate_indices(tail, data.current_list)
         if data.found_samples is None:
             found_rows = self._search_tail_rows(tail, previous, data)
             data.found_samples = complete_tail_rows(tail, found_rows, data.loader.row_count)
@@ -174,9 +199,10 @@ class InventoryTaker:
 
     def _map_tail_candidates(self, tail: list[int], previous: EpochData, data: EpochData) -> list[int | None]:
         """Return the index in `data` of each sample `tail` of `previous`, or None if `data` lacks it."""
-        former_ids, samples = previous.committed_list.ids, data.current_list
+        former = self._rename_samples(previous.committed_list, previous.allocation, data)
+        former_ids, samples = former.ids, data.current_list
         if former_ids is not None and samples.ids is not None:
-            indices = {samples.ids[i]: i for i in previous.committed_list.translate_indices(tail, samples)}
+            indices = {samples.ids[i]: i for i in former.translate_indices(tail, samples)}
             return [indices.get(former_ids[index]) for index in tail]
         has_no_ids = former_ids is None and samples.ids is None
         if self._found_rows is None:

@@ -11,6 +11,7 @@ variable or a file. The client does not search for such changes. Instead:
 
 import contextlib
 import dataclasses
+import functools
 import time
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
@@ -23,6 +24,7 @@ from torch.utils.data import Dataset
 
 from gpsl.client.datasets.content_probes import is_other_content, probe_content
 from gpsl.client.datasets.dataset_layers import copy_wrappers, has_row_numbers_as_ids
+from gpsl.client.datasets.dataset_parts import DatasetParts, find_dataset_parts
 from gpsl.client.datasets.dataset_source import DatasetSource
 from gpsl.client.datasets.row_reader import RowReader
 from gpsl.client.datasets.sample_list import (
@@ -32,6 +34,7 @@ from gpsl.client.datasets.sample_list import (
     SampleListChangedError,
 )
 from gpsl.client.datasets.sample_loader import MIN_ROWS_FOR_OUTAGE, SampleLoader
+from gpsl.client.datasets.sample_order import LoadedDataset, SampleOrders
 from gpsl.client.datasets.sample_search import (
     compute_fingerprints,
     compute_signature,
@@ -41,6 +44,7 @@ from gpsl.client.datasets.sample_search import (
 from gpsl.client.datasets.use_log import USE_LOGS_DIRECTORY_NAME, UseLog, delete_old_logs, get_log_name
 from gpsl.client.former_runs import check_former_call_order, check_former_split
 from gpsl.client.passes.pass_cache import ChunkKey
+from gpsl.client.state_file import StateFile
 from gpsl.client.validation.split_listing import SplitListing
 from gpsl.client.validation.split_store import SplitStore
 from gpsl.data.pixel_digests import ImageSize
@@ -65,6 +69,9 @@ class EpochData:
     current_list: SampleList = dataclasses.field(init=False)
     """The list of the dataset as it was loaded."""
     needs_use_log: bool = False
+    parts: DatasetParts | None = None
+    checked_list_id: tuple[bytes, bytes] | None = None
+    """The digest and the content probes of the allocation that `SampleOrders.check_order` has accepted."""
     initial_fingerprints: dict[int, bytes] = dataclasses.field(default_factory=dict)
     """The fingerprints of a few rows. Empty for a dataset with `has_fixed_order`."""
     call_count: int = 0
@@ -98,6 +105,10 @@ class EpochData:
     failed_requests: set[tuple[int, int, int]] = dataclasses.field(default_factory=set)
     """The requests with a burst of missing rows. The leader repeats one while it waits for the rows."""
 
+    @property
+    def loaded_dataset(self) -> LoadedDataset:
+        return LoadedDataset(self.loader, self.parts, self.needs_use_log)
+
     def record_fingerprints(self) -> None:
         if not getattr(self.dataset, "has_fixed_order", False):
             self.initial_fingerprints = compute_signature(self.loader).fingerprints
@@ -119,6 +130,7 @@ class OpenEpochs:
         self.source, self.splits, self.salt, self._is_synced = source, splits, salt, is_synced
         self.lists_directory = state_directory / SAMPLE_LISTS_DIRECTORY_NAME
         self._logs_directory = state_directory / USE_LOGS_DIRECTORY_NAME / run_id.hex()
+        self.orders = SampleOrders(state_directory, run_id, salt)
         self.data_by_epoch: dict[int, EpochData] = {}
         self.unreadable_heads: dict[tuple[int, bytes], dict[int, bool]] = {}
         """The head candidates that may be unreadable, by epoch, list digest and index. The value is True if
@@ -126,6 +138,14 @@ class OpenEpochs:
         self._training_epoch = 0
         self._use_log: UseLog | None = None
         """The last one that was opened. It remembers a refusal through a new load."""
+
+    @functools.cached_property
+    def checksum_salt(self) -> bytes:
+        """The `salt` of the run's first upload, so that a renewed key changes no chunk's checksum."""
+        file = StateFile(self.orders.directory / "salt", bytes, is_synced=False)
+        if (salt := file.read_value()) is None:
+            file.write_value(salt := self.salt)
+        return salt
 
     def adopt_epochs(self, previous: "OpenEpochs") -> None:
         """Continue with the datasets of another instance of the same Task."""
@@ -141,7 +161,8 @@ class OpenEpochs:
     def set_training_epoch(self, epoch: int) -> None:
         """Delete the use logs that no request can need. A client may upload far ahead of `epoch`."""
         if epoch > self._training_epoch:
-            delete_old_logs(self._logs_directory, epoch - 1)
+            for directory in (self._logs_directory, self.orders.directory):
+                delete_old_logs(directory, epoch - 1)
             self._training_epoch = epoch
 
     def load_epoch(self, epoch: int, is_retry: bool = False) -> EpochData:
@@ -244,10 +265,16 @@ class OpenEpochs:
         samples = current_list.resolve_digest(
             allocation.digest, allocation.sample_count, self.lists_directory
         )
+        known_probes = data.content_probes if current_list is data.current_list else b""
+        list_id = allocation.digest, allocation.content_probes
+        is_inventoried = bool(known_probes) and list_id == (current_list.digest, known_probes)
+        if not is_inventoried and (
+            ids := self.orders.rename_ids(data.loaded_dataset, samples.ids, allocation, must_be_certain=True)
+        ):
+            samples = samples.relocate_samples(ids)
         rows = samples.get_rows(np.arange(allocation.sample_count))
         if len(rows) >= MIN_ROWS_FOR_OUTAGE and (rows == MISSING_ROW).all():
             raise DataError(f"its dataset has none of the {len(rows)} samples of epoch {allocation.epoch}")
-        known_probes = data.content_probes if current_list is data.current_list else b""
         needs_magnitude = allocation.max_label_magnitude and not known_probes
         if needs_magnitude or allocation.content_probes not in (b"", known_probes):
             content_probes, magnitude, data.label_magnitude = probe_content(data.loader, samples)
@@ -257,6 +284,9 @@ class OpenEpochs:
             )
             if is_other_content(allocation.content_probes, content_probes) and not is_corrected:
                 raise SampleListChangedError("the samples are not those that were committed for this epoch")
+        if not is_inventoried and data.checked_list_id != list_id:
+            self.orders.check_order(data.loaded_dataset, samples, allocation)
+        data.checked_list_id = list_id
         samples.save_as(allocation.digest, self.lists_directory)
         return samples
 
@@ -271,7 +301,7 @@ class OpenEpochs:
         with convert_task_errors("get_sample_ids"):
             ids = self.source.get_sample_ids(dataset)
             samples = SampleList.from_dataset(loader.row_count, ids, self.salt)
-            data.needs_use_log = needs_use_log(dataset, ids)
+            data.needs_use_log, data.parts = needs_use_log(dataset, ids), find_dataset_parts(dataset, ids)
         data.dataset, data.loader, data.current_list = dataset, loader, samples
 
     def _has_changed(self, data: EpochData) -> bool:

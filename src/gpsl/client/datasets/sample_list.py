@@ -9,6 +9,7 @@ identify the salt, a check byte, and the first 23 bytes of its SHA-256. Format 3
 without its salt. Its last field is a SHA-256 of the committed digest and the ids.
 """
 
+import copy
 import hashlib
 import itertools
 from collections import Counter
@@ -53,10 +54,8 @@ class SampleList:
         self.ids = ids
         self._salt = salt
         self.sample_count = sample_count
-        self._rows = (
-            None if ids is None else np.array([row_by_id.get(id_, MISSING_ROW) for id_ in ids], np.int64)
-        )
         self._row_by_id = row_by_id
+        self._rows = None if ids is None else self._find_rows(ids)
         self.digest = _compute_digest(sample_count if ids is None else ids, salt)
 
     @classmethod
@@ -129,6 +128,15 @@ class SampleList:
     def get_rows(self, indices: Array) -> Array:
         """Return the dataset row of each index, or `MISSING_ROW` for a sample that was removed."""
         return indices.astype(np.int64) if self._rows is None else self._rows[indices]
+
+    def relocate_samples(self, current_ids: list[str]) -> "SampleList":
+        """Return this list with the rows of `current_ids`, the ids that its samples have in the dataset."""
+        relocated = copy.copy(self)
+        relocated._rows = self._find_rows(current_ids)
+        return relocated
+
+    def _find_rows(self, ids: list[str]) -> Array:
+        return np.array([self._row_by_id.get(id_, MISSING_ROW) for id_ in ids], np.int64)
 
     def has_order(self, sample_ids: Sequence[str] | None) -> bool:
         """Return whether the dataset's rows had `sample_ids` when this list was built."""

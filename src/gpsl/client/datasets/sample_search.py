@@ -20,6 +20,7 @@ from gpsl.client.datasets.row_reader import RowReader
 from gpsl.client.datasets.sample_loader import raise_if_host_error
 from gpsl.client.passes.inputs import iterate_tensors
 from gpsl.model.tensors import encode_tensor
+from gpsl.sampling.draws import Array
 
 MAX_SEARCHED_ROWS = 4096
 MIN_ROWS_BEFORE_TIMEOUT = 20
@@ -90,6 +91,36 @@ def has_other_samples(former: Mapping[int, bytes], current: Mapping[int, bytes])
 def compute_input_digests(reader: RowReader, rows: Sequence[int]) -> dict[int, bytes]:
     """Like `compute_fingerprints`, but without the labels, which a client may correct."""
     return {row: value[:HASH_BYTES] for row, value in compute_fingerprints(reader, rows).items()}
+
+
+def hash_row_inputs(
+    reader: RowReader, rows: Array, max_batch_rows: int, timeout_s: float = math.inf
+) -> tuple[int, bytes]:
+    """Return how many of `rows` were reached within `timeout_s`, and a hash of their inputs in that order.
+
+    The first batches are small, so a slow dataset takes at most twice `timeout_s`.
+    """
+    digest, count, deadline = hashlib.sha256(), 0, time.monotonic() + timeout_s
+    while count < len(rows) and (not count or time.monotonic() <= deadline):
+        batch = rows[count : count + min(count + 1, max_batch_rows)]
+        digest.update(_hash_batch_inputs(reader, batch))
+        count += len(batch)
+    return count, digest.digest()
+
+
+def _hash_batch_inputs(reader: RowReader, rows: Array) -> bytes:
+    """An unreadable sample has a constant hash."""
+    started_at = time.monotonic()
+    try:
+        with reader.prefetch_rows(rows):
+            return hash_values(reader.load_rows(rows, "order proof")[0])
+    except Exception as error:  # Training reports the sample.
+        raise_if_host_error(error)
+    finally:
+        if reader.on_load:
+            reader.on_load(time.monotonic() - started_at)
+    halves = np.array_split(rows, 2) if len(rows) > 1 else ()
+    return b"(%b)" % b"".join(_hash_batch_inputs(reader, half) for half in halves)
 
 
 def draw_rows(rows: range, max_count: int) -> list[int]:

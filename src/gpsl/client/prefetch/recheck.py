@@ -139,7 +139,7 @@ class Rechecker:
         return sorted(ranges)
 
     def _is_unchanged(self, chunk: Chunk, state: ChunkState) -> bool:
-        salt = self._epochs.salt
+        salt = self._epochs.checksum_salt
         if state.row_count != len(chunk.indices):
             return False
         if checksum := compute_version_checksum(chunk, salt):

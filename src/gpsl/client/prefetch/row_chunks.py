@@ -90,7 +90,9 @@ def compute_chunk(
     """
     errors: dict[int, str] = {}
     offsets, batch, activations = np.arange(len(chunk.indices)), None, _EMPTY
-    checksum = compute_version_checksum(chunk, epochs.salt)  # A change during the load must count as later.
+    checksum = compute_version_checksum(
+        chunk, epochs.checksum_salt
+    )  # A change during the load must count as later.
     while len(offsets) and batch is None:
         readable, digests = (
             chunk._replace(first_row=0, indices=chunk.indices[offsets]),
@@ -108,7 +110,7 @@ def compute_chunk(
             images.update(digests)
             batch = inputs, labels
     unreadable_rows = tuple(sorted(errors))
-    checksum = checksum or compute_content_checksum(chunk, unreadable_rows, batch, epochs.salt)
+    checksum = checksum or compute_content_checksum(chunk, unreadable_rows, batch, epochs.checksum_salt)
     state = ChunkState(chunk.first_row, len(chunk.indices), unreadable_rows, checksum)
     label_bytes, layout = (encode_tensor(batch[1]), chunk.data.loader.layout) if batch else (_EMPTY, None)
     return ChunkRows(chunk.first_row, chunk.indices, errors, activations, label_bytes, layout, state)

@@ -1,0 +1,158 @@
+"""Keeps each index of a committed sample list on its sample, or refuses the list."""
+
+from collections.abc import Sequence
+from pathlib import Path
+from typing import NamedTuple
+
+import numpy as np
+from msgspec.structs import replace
+
+from gpsl.client.datasets.content_probes import count_changed_probes, probe_content
+from gpsl.client.datasets.dataset_parts import DatasetParts, match_parts, probe_parts
+from gpsl.client.datasets.order_proofs import (
+    OrderRecord,
+    check_proof,
+    create_proof,
+    decode_proof,
+    shuffle_indices,
+)
+from gpsl.client.datasets.sample_list import SampleList, SampleListChangedError
+from gpsl.client.datasets.sample_loader import SampleLoader
+from gpsl.client.datasets.use_log import USE_LOGS_DIRECTORY_NAME, get_log_name
+from gpsl.client.state_file import StateFile
+from gpsl.errors import DataError
+from gpsl.ledger.commands import Allocation
+from gpsl.sampling.draws import Array
+
+SAMPLE_ORDERS_DIRECTORY_NAME = "sample-orders"
+
+
+class LoadedDataset(NamedTuple):
+    loader: SampleLoader
+    parts: DatasetParts | None
+    needs_use_log: bool
+
+
+class SampleOrders:
+    def __init__(self, state_directory: Path, run_id: bytes, salt: bytes) -> None:
+        self.directory = state_directory / SAMPLE_ORDERS_DIRECTORY_NAME / run_id.hex()
+        self._logs_directory = state_directory / USE_LOGS_DIRECTORY_NAME / run_id.hex()
+        self._salt = salt
+
+    def record_inventory(
+        self, dataset: LoadedDataset, samples: SampleList, allocation: Allocation, previous: Allocation | None
+    ) -> bytes:
+        """Return the content probes of `allocation`, followed by a proof if `dataset` needs one."""
+        if not (dataset.needs_use_log or dataset.parts):
+            return allocation.content_probes
+        probes = allocation.content_probes
+        if (indices := _select_proved_indices(dataset, samples)) is not None:
+            # Unchanged data keeps its content probes, however long the hashing takes.
+            former = decode_proof(previous) if previous and previous.digest == samples.digest else None
+            count = former.hashed_count if former and former.hashed_count else None
+            is_timed = dataset.needs_use_log and count is None
+            probes += create_proof(
+                dataset.loader, samples, indices[:count], self._salt, is_timed
+            ).encode_proof()
+        allocation = replace(allocation, content_probes=probes)
+        if dataset.needs_use_log:  # A missing log is then a lost one.
+            self._logs_directory.mkdir(parents=True, exist_ok=True)
+            (self._logs_directory / _get_record_name(allocation)).touch()
+        self._write_record(dataset, samples, allocation, True)
+        return probes
+
+    def rename_ids(
+        self, dataset: LoadedDataset, ids: Sequence[str] | None, allocation: Allocation, must_be_certain: bool
+    ) -> list[str] | None:
+        """Return the id in `dataset` of each of the `ids` of `allocation`, or None if no part has moved.
+
+        The samples of a removed part get an empty id.
+        """
+        record = self._get_file(allocation).read_value() if ids and dataset.parts else None
+        if not (ids and dataset.parts and record and record.parts):
+            return None
+        former = DatasetParts(ids, record.parts)
+        matches, is_certain = match_parts(former, record.parts, dataset.parts, dataset.loader)
+        if must_be_certain and not is_certain:
+            _raise_order_error(
+                dataset.loader, "the parts of its ConcatDataset have changed, and have equal ids"
+            )
+        if all(matches.get(prefix) == prefix for prefix, indices in former.indices.items() if indices):
+            return None
+        renamed_ids = [""] * len(ids)
+        for former_prefix, prefix in matches.items():
+            for name, index in former.indices[former_prefix].items():
+                renamed_ids[index] = prefix + name
+        return renamed_ids
+
+    def check_order(self, dataset: LoadedDataset, samples: SampleList, allocation: Allocation) -> None:
+        """Raise `SampleListChangedError` unless the client's state or the ledger shows the order."""
+        if not (allocation.content_probes and (dataset.needs_use_log or dataset.parts)):
+            return
+        record = self._get_file(allocation).read_value()
+        is_complete = record.has_complete_use_log if record else decode_proof(allocation) is None
+        has_use_log = is_complete and (self._logs_directory / _get_record_name(allocation)).exists()
+        has_shared_ids = dataset.parts is not None and dataset.parts.has_shared_ids
+        needs_proof = (dataset.needs_use_log and not has_use_log) or (has_shared_ids and not record)
+        if needs_proof and not self.has_same_inputs(dataset, samples, allocation):
+            _raise_order_error(
+                dataset.loader, "its data has changed, and it has no record of the used samples"
+            )
+        if record is None:
+            self._write_record(dataset, samples, allocation, has_use_log)
+        elif needs_proof:
+            self._get_file(allocation).write_value(replace(record, has_complete_use_log=False))
+
+    def has_same_inputs(self, dataset: LoadedDataset, samples: SampleList, allocation: Allocation) -> bool:
+        """Compare the proof of `allocation`, or all of its content probes if that is impossible."""
+        proof, indices = decode_proof(allocation), _select_proved_indices(dataset, samples)
+        if proof and indices is not None:
+            is_proved = check_proof(proof, dataset.loader, samples, indices, self._salt)
+            if is_proved is not None:
+                return is_proved
+        return not count_changed_probes(
+            allocation.content_probes, probe_content(dataset.loader, samples).values
+        )[0]
+
+    def _write_record(
+        self, dataset: LoadedDataset, samples: SampleList, allocation: Allocation, has_complete_use_log: bool
+    ) -> None:
+        probed_rows = {
+            prefix: {name: samples.get_rows(np.array(index)).item() for name, index in indices.items()}
+            for prefix, indices in _select_part_probes(dataset, samples).items()
+        }
+        record = OrderRecord(1, has_complete_use_log, probe_parts(dataset.loader, probed_rows))
+        self._get_file(allocation).write_value(record)
+
+    def _get_file(self, allocation: Allocation) -> StateFile[OrderRecord]:
+        """The file is not synced: without it, unchanged data still continues."""
+        return StateFile(self.directory / _get_record_name(allocation), OrderRecord, is_synced=False)
+
+
+def _get_record_name(allocation: Allocation) -> str:
+    """The inventory does not know the head that a continuation keeps."""
+    return get_log_name(replace(allocation, head_indices=()))
+
+
+def _select_part_probes(dataset: LoadedDataset, samples: SampleList) -> dict[str, dict[str, int]]:
+    return (
+        DatasetParts(samples.ids, dataset.parts.indices).select_probes()
+        if dataset.parts and samples.ids
+        else {}
+    )
+
+
+def _select_proved_indices(dataset: LoadedDataset, samples: SampleList) -> Array | None:
+    """Return the indices in `samples` that a proof covers, or None if the ids alone name the samples."""
+    if dataset.needs_use_log:
+        return shuffle_indices(samples.sample_count)
+    if not (dataset.parts and dataset.parts.has_shared_ids):
+        return None
+    probes = _select_part_probes(dataset, samples)
+    return np.array([index for indices in probes.values() for index in indices.values()], np.int64)
+
+
+def _raise_order_error(loader: SampleLoader, cause: str) -> None:
+    if loader.has_outage():
+        raise DataError("no sample of its dataset is readable")
+    raise SampleListChangedError(f"{cause}, so it could use a sample twice; restore the data")
