@@ -268,3 +268,42 @@ def test_signed_value_beyond_bits_stored_names_the_tag(stored_bits, first_value)
     pixels[0, 0] = first_value
     with pytest.raises(ValueError, match=f"{stored_bits} bits of BitsStored"):
         assert_dicom_decodes(build_dicom(pixels, bits=16, BitsStored=stored_bits, HighBit=stored_bits - 1))
+
+
+@pytest.mark.parametrize(
+    ("compression", "encode"),
+    [(uid.JPEG2000, imagecodecs.jpeg2k_encode), (uid.HTJ2K, imagecodecs.htj2k_encode)],
+)
+def test_too_small_bits_stored_saturates_no_frame_of_a_lossy_syntax(compression, encode):
+    assert_dicom_decodes(
+        build_dicom(
+            PIXELS_12, bits=12, compression=compression, frame=encode(PIXELS_12), BitsStored=10, HighBit=9
+        ),
+        9,
+    )
+    signed = build_dicom(
+        SIGNED_12, bits=12, compression=compression, frame=encode(SIGNED_12), BitsStored=10, HighBit=9
+    )
+    with pytest.raises(ValueError, match="BitsStored"):
+        assert_dicom_decodes(signed)
+
+
+def test_inverse_shape_applies_to_colour():
+    assert_dicom_decodes(
+        build_dicom(np.dstack([255 - PIXELS_8] * 3), "RGB", 8, PresentationLUTShape="INVERSE"), 8
+    )
+
+
+@pytest.mark.parametrize(
+    ("shape", "error_type"), [((HEIGHT, WIDTH), MemoryError), ((2**30, 2**30), ValueError)]
+)
+def test_lack_of_memory_is_corruption_only_for_a_frame_of_other_dimensions(monkeypatch, shape, error_type):
+    def fail_allocation(frame):
+        error = MemoryError("Unable to allocate")
+        error.shape = shape  # As in NumPy's error.
+        raise error
+
+    dataset = build_compressed_dicom(uid.JPEGLSLossless)
+    monkeypatch.setattr(imagecodecs, "jpegls_decode", fail_allocation)
+    with pytest.raises(error_type):
+        assert_dicom_decodes(dataset)

@@ -3,6 +3,7 @@ import random
 
 import pytest
 
+from gpsl.data.labels import read_labels
 from gpsl.errors import ConfigurationError
 from tests.data.test_image_dataset import load_dataset
 
@@ -237,3 +238,42 @@ def test_class_that_no_row_lists_is_a_warning(tmp_path, caplog):
     assert load_labels(tmp_path, "path,findings\na,Edema") == [[1, 0]]
     (message,) = caplog.messages
     assert "no list of findings names 'Pleural Effusion'" in message
+
+
+@pytest.mark.parametrize(
+    ("class_names", "other_findings", "cell", "expected"),
+    [
+        (["0", "1"], [], "-1", [-1, -1]),
+        (["0", "2"], ["1"], "\N{MINUS SIGN}1", [-1, -1]),
+        (["-1", "2"], ["1"], "1", [0, 0]),
+        (["T12", "COVID-19"], ["T1-2"], "T1 2|covid19", [0, 1]),
+        (["Fracture", "Mass"], ["Fracture, healed"], "Fracture, healed", [0, 0]),
+        (["Fracture", "Mass"], ["Fracture, healed"], "['Mass', 'fracture,healed', 'Fracture']", [1, 1]),
+        (["Mass; left, upper", "Mass"], [], "Mass; left, upper", [1, 0]),
+    ],
+)
+def test_signs_and_separators_within_a_name_count(tmp_path, class_names, other_findings, cell, expected):
+    (path := tmp_path / "labels.csv").write_text(f'path,label\na,"{cell}"\n')
+    assert read_labels(path, tmp_path, class_names, other_findings=other_findings).labels.tolist() == [
+        expected
+    ]
+
+
+def test_title_that_resembles_a_header_of_findings_is_ignored(tmp_path):
+    assert load_labels(tmp_path, "Image,Findings,\npath,Edema,Pleural Effusion\na,0,1\n") == [[0, 1]]
+
+
+@pytest.mark.parametrize(
+    "header",
+    [
+        '"Patient\nID",path,Edema,Pleural Effusion\n',
+        'Title\n"Patient\r\nID","path",Edema,"Pleural\nEffusion"\r\n',
+        '"A title of\ntwo lines",,,\n14" x 17\nPatient ID,path,Edema,"Pleural\nEffusion"\n',
+        "Title\n\ufeffPatient ID,path,Edema,Pleural Effusion\n\ufeffPatient ID,path,Edema,Pleural Effusion\n",
+        '"An open quote\nPatient ID,path,Edema,Pleural Effusion\n',
+    ],
+)
+def test_header_cell_may_have_a_line_break(tmp_path, header):
+    (path := tmp_path / "labels.csv").write_bytes(f"{header}7,a,0,1\n".encode())
+    table = read_labels(path, tmp_path, ["Edema", "Pleural Effusion"])
+    assert (table.paths, table.labels.tolist(), table.patients) == (["a"], [[0, 1]], ["7"])

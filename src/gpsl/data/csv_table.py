@@ -36,6 +36,7 @@ Column = Sequence[str]
 @dataclass(frozen=True)
 class _Header:
     line_number: int
+    """Its last line, if a cell has a line break."""
     separator: str
     cells: list[str]
     indices: list[int | None]
@@ -44,8 +45,8 @@ class _Header:
 
 
 def fold_column_name(name: str) -> str:
-    """Return a key that ignores letter case, spaces, underscores and hyphens."""
-    return re.sub(r"[\s_-]+", "", unicodedata.normalize("NFKC", name).casefold())
+    """Return a key that ignores letter case, spaces, underscores, hyphens and a repeated byte order mark."""
+    return re.sub(r"[\s_\ufeff-]+", "", unicodedata.normalize("NFKC", name).casefold())
 
 
 def read_csv_rows(
@@ -94,6 +95,12 @@ def _find_header(path: Path, lines: list[str], columns: Sequence[Column]) -> _He
     candidates = [
         _match_header(path, number, line, columns) for number, line in enumerate(lines, 1) if line.strip()
     ]
+    for index, line in enumerate(lines):
+        if line.count('"') % 2 and (wrapped := _match_wrapped_header(path, index, lines, columns)):
+            parts = [part for part in candidates if index < part.line_number <= wrapped.line_number]
+            if all(part.score <= wrapped.score for part in parts):
+                candidates = [*(other for other in candidates if other not in parts), wrapped]
+    candidates.sort(key=lambda candidate: candidate.line_number)
     if not candidates:
         raise ConfigurationError(f"{path} is empty")
     header = max(candidates, key=lambda candidate: candidate.score)
@@ -136,6 +143,18 @@ def _match_header(path: Path, line_number: int, line: str, columns: Sequence[Col
     return max(candidates, key=lambda candidate: (candidate.score, len(candidate.cells)))
 
 
+def _match_wrapped_header(
+    path: Path, index: int, lines: list[str], columns: Sequence[Column]
+) -> _Header | None:
+    """Return the row that begins at `lines[index]`, if it has line breaks only within quoted cells."""
+    quote_counts = itertools.accumulate(line.count('"') for line in lines[index:])
+    end_index = next((index + offset for offset, count in enumerate(quote_counts, 1) if count % 2 == 0), 0)
+    text = "".join(lines[index:end_index])
+    if re.fullmatch(rf'[^"]*(?:(?<![^{SEPARATORS} "])"[^"]*"(?![^{SEPARATORS}\s"])[^"\r\n]*)+\s*', text):
+        return _match_header(path, end_index, " ".join(text.splitlines()), columns)
+    return None
+
+
 def _build_length_error(path: Path, line_number: int, cell_count: int, header: _Header) -> ConfigurationError:
     return ConfigurationError(
         f"{path}, line {line_number}: the row has {cell_count} values and the header has "
@@ -154,6 +173,13 @@ def _has_merged_rows(
     index = header.indices[0] or 0
     identifiers = (row[index].strip('"') for row in rows if len(row) >= max(len(cells), index + 1))
     return any(text not in cells and is_identifier(text) for text in identifiers)
+
+
+def _is_repeated_header(cells: list[str], header: _Header) -> bool:
+    """Concatenated files repeat the header, and its byte order mark."""
+    if cells[0].lstrip("\ufeff")[:1] != header.cells[0].lstrip("\ufeff")[:1]:
+        return False
+    return list(map(fold_column_name, cells)) == list(map(fold_column_name, header.cells))
 
 
 def _read_data_rows(
@@ -186,7 +212,7 @@ def _read_data_rows(
                     "and may contain other rows; remove the stray double quotes or, if it is one "
                     "value, its line breaks"
                 )
-            if not any(cells) or cells == header.cells:  # Concatenated files repeat the header.
+            if not any(cells) or _is_repeated_header(cells, header):
                 continue
             identifier = cells[indices[0]] if indices[0] < len(cells) else ""
             if TOTAL_PATTERN.fullmatch(identifier or next(filter(None, cells))):

@@ -10,7 +10,7 @@ from pydicom import uid
 from pydicom.pixels.processing import apply_color_lut
 from pydicom.pixels.utils import get_expected_length, pixel_array
 
-from gpsl.data.dicom_frames import register_plugin
+from gpsl.data.dicom_frames import FrameMemoryError, register_plugin
 
 Pixels = NDArray[Any]
 
@@ -26,6 +26,8 @@ _LOSSY_TRANSFER_SYNTAXES = {
     uid.JPEG2000,
     uid.HTJ2K,
 }
+MAX_MEAN_OVERSHOOT = 1 / 8
+"""As a share of the declared range, over the pixels that leave it."""
 _OVERLAY_BIT_POSITION_TAGS = [(group, 0x0102) for group in range(0x6000, 0x6020, 2)]
 
 
@@ -45,22 +47,25 @@ def read_dicom(contents: bytes) -> pydicom.Dataset:
 def decode_dicom(dataset: pydicom.Dataset) -> Pixels:
     """Return (rows, columns) or (rows, columns, channels) pixels with an arbitrary offset and scale."""
     pixels, stored_values = _clear_unused_bits(_read_pixels(dataset), dataset)
-    if dataset.PhotometricInterpretation == "PALETTE COLOR":
-        return _apply_palette(stored_values, dataset)
-    if pixels.ndim == 3:
-        return pixels  # pydicom converts YBR to RGB.
     is_inverted = (
         dataset.PhotometricInterpretation == "MONOCHROME1" or dataset.get("PresentationLUTShape") == "INVERSE"
     )
+    if dataset.PhotometricInterpretation == "PALETTE COLOR":
+        pixels = _apply_palette(stored_values, dataset)
+    if pixels.ndim == 3:  # pydicom converts YBR to RGB.
+        return _invert_pixels(pixels) if is_inverted else pixels
     if dataset.get("ModalityLUTSequence"):
         item = dataset.ModalityLUTSequence[0]
         pixels = _apply_lookup_table(stored_values, dataset, item, "LUTDescriptor", "LUTData")
     elif _get_number(dataset, "RescaleSlope", 1) < 0:
         is_inverted = not is_inverted  # Scaling to [0, 1] cancels all of a rescale but its sign.
-    if is_inverted:
-        kind = pixels.dtype.kind  # Near 2**32, float32 would not resolve the values of `~pixels`.
-        pixels = -pixels if kind == "f" else pixels.max() - pixels if kind == "u" else ~pixels
-    return _fill_padding(pixels, stored_values, dataset)
+    return _fill_padding(_invert_pixels(pixels) if is_inverted else pixels, stored_values, dataset)
+
+
+def _invert_pixels(pixels: Pixels) -> Pixels:
+    kind = pixels.dtype.kind  # Near 2**32, float32 would not resolve the values of `~pixels`.
+    inverted: Pixels = -pixels if kind == "f" else pixels.max() - pixels if kind == "u" else ~pixels
+    return inverted
 
 
 def _read_pixels(dataset: pydicom.Dataset) -> Pixels:
@@ -72,6 +77,8 @@ def _read_pixels(dataset: pydicom.Dataset) -> Pixels:
         _check_uncompressed_length(dataset)
     try:
         pixels = pixel_array(dataset, decoding_plugin=plugin_name, correct_unused_bits=False)
+    except FrameMemoryError as error:
+        raise MemoryError(str(error.__cause__)) from error
     except RuntimeError as error:
         cause = str(error).rpartition(f"{plugin_name}: ")[2]
         raise ValueError(f"its compressed PixelData is corrupt: {cause}") from error
@@ -105,16 +112,28 @@ def _clear_unused_bits(pixels: Pixels, dataset: pydicom.Dataset) -> tuple[Pixels
     allocated_bits, stored_bits = 8 * pixels.itemsize, int(dataset.BitsStored)
     used_bits = min(max(int(_get_number(dataset, "HighBit", 0)) + 1, stored_bits), allocated_bits)
     is_lossy = dataset.file_meta.TransferSyntaxUID in _LOSSY_TRANSFER_SYNTAXES
-    if is_lossy and pixels.min() < 0:  # The decoder has extended the sign.
-        pixels = pixels.clip(-(2 ** (used_bits - 1)), 2 ** (used_bits - 1) - 1)
-    elif is_lossy and pixels.dtype.kind == "u":
-        pixels = pixels.clip(0, 2**used_bits - 1)  # A lossy decoder overshoots, and no overlay survives it.
+    if is_lossy and (pixels.dtype.kind == "u" or pixels.min() < 0):  # The decoder has extended any sign.
+        pixels = _remove_overshoot(pixels, used_bits, dataset)
     elif unused_bits := allocated_bits - _count_image_bits(pixels, used_bits, dataset):
         pixels = pixels << unused_bits
         pixels >>= unused_bits
     if pixels.dtype.kind == "u" and is_compressed and not is_rle:
         return pixels, pixels  # The values of a JPEG frame start at bit 0.
     return pixels, pixels >> (used_bits - stored_bits) if used_bits > stored_bits else pixels
+
+
+def _remove_overshoot(pixels: Pixels, declared_bits: int, dataset: pydicom.Dataset) -> Pixels:
+    """Clip what a lossy decoder has added. Values far beyond `declared_bits` are the image's own."""
+    low = 0 if pixels.dtype.kind == "u" else -(2 ** (declared_bits - 1))
+    clipped = pixels.clip(low, low + 2**declared_bits - 1)
+    excess = np.abs(pixels[pixels != clipped].astype(np.int64) - clipped[pixels != clipped])
+    if not excess.size or excess.mean() <= MAX_MEAN_OVERSHOOT * 2**declared_bits:
+        return clipped
+    if low == 0 and _count_image_bits(pixels, declared_bits, dataset) >= int(pixels.max()).bit_length():
+        return pixels
+    raise ValueError(
+        f"its PixelData far exceeds the {declared_bits} bits of BitsStored and HighBit; correct them"
+    )
 
 
 def _count_image_bits(pixels: Pixels, declared_bits: int, dataset: pydicom.Dataset) -> int:

@@ -5,6 +5,7 @@ frame has other dimensions. This one compares the two; see journal/decisions/dic
 """
 
 import functools
+import math
 from typing import Any
 
 import imagecodecs
@@ -33,6 +34,10 @@ RLE_MIN_FULL_RUN_LENGTH = 126
 """Encoders end a run at the format's limit of 128 bytes, or just below it."""
 
 
+class FrameMemoryError(BaseException):
+    """pydicom reports every `Exception` of a plugin as corrupt data."""
+
+
 def is_available(transfer_syntax: str) -> bool:
     return transfer_syntax in DECODER_DEPENDENCIES
 
@@ -47,6 +52,15 @@ def register_plugin(transfer_syntax: uid.UID) -> str:
 
 
 def decode_frame(frame: bytes, runner: DecodeRunner) -> bytes:
+    try:
+        return _decode_checked_frame(frame, runner)
+    except MemoryError as error:
+        if math.prod(getattr(error, "shape", ())) > runner.frame_length("bytes"):
+            raise  # The frame's own header has other dimensions than the file's.
+        raise FrameMemoryError from error
+
+
+def _decode_checked_frame(frame: bytes, runner: DecodeRunner) -> bytes:
     pixels = _decompress_frame(frame, runner)
     actual_shape = np.atleast_3d(pixels).shape
     if actual_shape != (expected_shape := (runner.rows, runner.columns, runner.samples_per_pixel)):

@@ -18,13 +18,15 @@ UNKNOWN_WORDS = ("na", "n/a", "#n/a", "nan", "null", "unknown", "uncertain")
 MAX_REPORTED_NAMES = 300
 MAX_REPORTED_NAME_LENGTH = 100
 
+_SEPARATOR = re.compile(r"([|,;\t]|['\"] +['\"])")
+_NUMBER_DELIMITER = re.compile(r"^\s*-(?=\d)|(?<=\d)[\s_-]+(?=\d)")
 _UNKNOWN_KEYS = {*UNKNOWN_WORDS, "indeterminate", "missing", "pending", "tbd", "noreport"} | {
     prefix + word
     for prefix in ("un", "not")
     for word in ("read", "reported", "labeled", "labelled", "available")
 }
 _UNKNOWN_SYMBOL = re.compile(
-    r"-1(\.0)?|\?+|\\N|#(#+|\S+[!?]|\w/\w|ERROR|GETTING_DATA|NV|YOK|HIÁNYZIK)|(Err\w*|Fehler)\s?:\d+"
+    r"[-\u2212]1(\.0)?|\?+|\\N|#(#+|\S+[!?]|\w/\w|ERROR|GETTING_DATA|NV|YOK|HIÁNYZIK)|(Err\w*|Fehler)\s?:\d+"
 )
 """Includes a database's null and a spreadsheet's error values, but not a fracture, as in `#NOF`."""
 
@@ -38,18 +40,34 @@ class Findings(NamedTuple):
 
 
 def fold_finding(name: str) -> str:
-    """Return the key by which `name` is compared. A name of only hyphens or underscores is its own key."""
-    return fold_column_name(name) or name
+    """Return the key by which `name` is compared. A name of only hyphens or underscores is its own key.
+
+    A sign, and what separates two numbers, count: `-1` is not `1`, and `T1-2` is not `T12`.
+    """
+    return fold_column_name(_NUMBER_DELIMITER.sub("\N{MINUS SIGN}", name)) or name
+
+
+def _split_names(text: str, known_keys: frozenset[str]) -> set[str]:
+    """Split a cell at its separators, except for those within a declared name."""
+    tokens, names, index = _SEPARATOR.split("|".join(text.splitlines())), set(), 0
+    max_token_count = max(len(_SEPARATOR.split(key)) for key in known_keys)
+    while index < len(tokens):
+        for end_index in range(min(index + max_token_count, len(tokens)), index, -2):
+            name = "".join(tokens[index:end_index]).strip("[]{}'\" ").strip()
+            if fold_finding(name) in known_keys:
+                break
+        names.add(name)
+        index = end_index + 1
+    return names - {""}
 
 
 @functools.lru_cache(maxsize=4096)
 def parse_findings(text: str, class_keys: frozenset[str], other_keys: frozenset[str]) -> Findings:
     """Parse one cell. `class_keys` and `other_keys` are results of `fold_finding`."""
-    parts = re.split(r"[|,;\t]|['\"] +['\"]", "|".join(text.splitlines()))
-    names = {part.strip("[]{}'\" ").strip() for part in parts} - {""}
+    known_keys = class_keys | other_keys | NORMAL_KEYS
+    names = _split_names(text, known_keys)
     if not names and text.strip("[]{} "):  # Separators alone are not an empty list.
         names = {text}
-    known_keys = class_keys | other_keys | NORMAL_KEYS
     keys = known_keys.intersection(map(fold_finding, names))
     if keys & NORMAL_KEYS and not keys & NORMAL_KEYS & class_keys:
         keys |= NORMAL_KEYS

@@ -75,8 +75,8 @@ def read_labels(
     """Read `csv_path`. The other arguments are those of `ImageDataset`."""
     if isinstance(class_names, str) or not class_names:
         raise ConfigurationError(f"class_names must be a non-empty list of column names, not {class_names!r}")
-    class_keys = list(map(fold_column_name, class_names))
-    if len(set(class_keys)) < len(class_names):
+    class_keys = list(map(fold_finding, class_names))
+    if len(set(map(fold_column_name, class_names))) < len(class_names):
         raise ConfigurationError(f"class_names {list(class_names)!r} names one column twice")
     if blank_label not in (None, 0, MASKED_LABEL):
         raise ConfigurationError(f"blank_label must be 0 (negative) or -1 (unknown), not {blank_label!r}")
@@ -85,7 +85,7 @@ def read_labels(
     declared_keys = frozenset(class_keys), frozenset(map(fold_finding, other_findings))
     path_names = PATH_COLUMN if path_column is None else [path_column]
     is_image_path = functools.partial(_is_image_path, image_dir)
-    findings_column = _select_findings_column(csv_path, path_names, frozenset(class_keys), is_image_path)
+    findings_column = _select_findings_column(csv_path, path_names, class_names, is_image_path)
     is_list = findings_column is not None
     label_columns: list[Column] = [[findings_column]] if findings_column else [[name] for name in class_names]
     directory_prefix = posixpath.join(image_dir.absolute(), "")
@@ -178,20 +178,24 @@ def _fill_blanks(
 
 
 def _select_findings_column(
-    csv_path: Path, path_names: Column, class_keys: frozenset[str], is_image_path: Callable[[str], bool]
+    csv_path: Path, path_names: Column, class_names: Sequence[str], is_image_path: Callable[[str], bool]
 ) -> str | None:
     """Return the column that lists each image's findings, if the file has one and no column of a class.
 
     Of several candidates, one may hold a report's text or a number. Such a column lists no known finding.
     A later candidate that only distinguishes normal images does not contradict one that lists classes.
     """
+    with contextlib.suppress(ConfigurationError):  # A title above that header may look like another one.
+        read_csv_header(csv_path, [path_names, *([name] for name in class_names)])
+        return None
     try:
         header = read_csv_header(csv_path, [path_names, FINDINGS_COLUMN])
     except ConfigurationError:
         return None
     name_by_key = {fold_column_name(name): name for name in header}
-    if not class_keys.isdisjoint(name_by_key):
+    if any(fold_column_name(name) in name_by_key for name in class_names):
         return None
+    class_keys = frozenset(map(fold_finding, class_names))
     names = [name_by_key[key] for key in map(fold_column_name, FINDINGS_COLUMN) if key in name_by_key]
     if len(names) == 1 or fold_column_name(FINDINGS_COLUMN[0]) in name_by_key:
         return names[0]
