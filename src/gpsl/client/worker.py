@@ -53,10 +53,12 @@ from gpsl.client.records import (
 )
 from gpsl.client.upload_records import PROGRESS_FILE_PREFIX, ProgressRecord, UploadRecord
 from gpsl.client.validation.split_store import SplitStore
+from gpsl.client.validation.upload_checksums import UploadChecksums
+from gpsl.client.validation.upload_recheck import find_changed_upload
 from gpsl.client.validation.validation_pass import ValidationPass
 from gpsl.data.pixel_digests import ImageSize
 from gpsl.errors import DataError
-from gpsl.ledger.commands import Allocation, InvalidatedWindowRange
+from gpsl.ledger.commands import VALIDATION_EPOCH, Allocation, InvalidatedWindowRange
 from gpsl.ledger.layout import RowType
 from gpsl.model.loading import convert_task_errors
 from gpsl.model.task import ClientContext
@@ -98,7 +100,10 @@ class ClientWorker:
         self._announcement = announcement
         self._source = DatasetSource(engine, context, announcement.client_index, on_load=on_load)
         self._splits = SplitStore(self._source, state_directory, run_directory, salt, syncs_records)
-        self._validation = ValidationPass(self._source, self._splits, salt if allows_row_storage else None)
+        self._validation_checksums = UploadChecksums(run_directory, salt)
+        self._validation = ValidationPass(
+            self._source, self._splits, salt if allows_row_storage else None, self._validation_checksums
+        )
         self._epochs = OpenEpochs(
             self._source, self._splits, state_directory, announcement.run_id, salt, syncs_records
         )
@@ -168,7 +173,16 @@ class ClientWorker:
         )
 
     def find_changed_rows(self, stored_ranks: list[StoredRanks], is_new_session: bool) -> Computation:
-        return self._rechecker.find_changed_rows(stored_ranks, is_new_session)
+        for allocation in (stored.allocation for stored in stored_ranks):
+            if allocation.epoch == VALIDATION_EPOCH:
+                yield from find_changed_upload(
+                    self._engine, self._validation, self._validation_checksums, allocation
+                )
+        if training_ranks := [
+            stored for stored in stored_ranks if stored.allocation.epoch != VALIDATION_EPOCH
+        ]:
+            yield from self._rechecker.find_changed_rows(training_ranks, is_new_session)
+        return None
 
     def handle_invalidation(self, invalidation: RowsInvalidated) -> None:
         self._rechecker.remove_chunks(invalidation.epoch, invalidation.ranges)

@@ -16,7 +16,10 @@ _Count = Annotated[int, Meta(ge=0, lt=2**32)]
 
 
 class StoredRanks(msgspec.Struct, frozen=True, array_like=True):
-    """The uncommitted rows of one epoch that a replica may hold."""
+    """The uncommitted rows of one epoch that a replica may hold.
+
+    With the allocation of a `ValidationUpload`, it stands for that upload, and the other fields are unused.
+    """
 
     allocation: Allocation
     ranges: list[tuple[int, int]]
@@ -43,7 +46,10 @@ class RowProgress(Message, tag="RowProgress"):
 
 
 class RowsChanged(Message, tag="RowsChanged"):
-    """The samples of these ranks differ from the uploaded rows. A later recheck repeats a lost report."""
+    """The samples of these ranks differ from the uploaded rows. A later recheck repeats a lost report.
+
+    `VALIDATION_EPOCH` withdraws all validation rows.
+    """
 
     epoch: _Count
     ranges: Annotated[list[tuple[_Count, _Count]], Meta(max_length=MAX_CHANGED_RANGES)]

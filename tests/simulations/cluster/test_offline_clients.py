@@ -79,6 +79,24 @@ def test_one_shift_for_each_client_gives_the_result_of_an_always_online_run(seed
     )
 
 
+@pytest.mark.parametrize("loses_leader", [False, True])
+def test_evaluation_uses_validation_labels_that_changed_after_their_upload(monkeypatch, loses_leader):
+    """The run's checker compares each evaluation with the present labels."""
+    get_labels = model.get_validation_labels
+
+    def schedule_change(simulation):
+        schedule = simulation.cluster.scheduler.schedule
+        schedule(25, monkeypatch.setattr, model, "get_validation_labels", lambda c: get_labels(c)[c == 2 :])
+        if loses_leader:
+            schedule(155, lambda: simulation.cluster.get_leader().replace_disk())
+            schedule(157, lambda: [node.start() for node in simulation.cluster.nodes if not node.process])
+
+    simulation, records = run_timetable([[(160, 200)], [(0, 20)], [(0, 20), (100, 150)]], schedule_change)
+    (evaluation,) = select_commands(records, commands.RecordEvaluation)
+    assert simulation.coverage["withdrawn validation rows"] == 1 and not evaluation.missing_clients
+    assert records[-1].time < 200
+
+
 def test_paused_run_resumes_without_the_clients_that_have_uploaded():
     def pause_run(simulation):
         schedule, submit_request = simulation.cluster.scheduler.schedule, simulation.operator.submit_request

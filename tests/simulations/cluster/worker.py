@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from gpsl.client.connection.chain import ClientChain
 from gpsl.client.datasets.sample_list import SampleListChangedError
 from gpsl.errors import TaskError
+from gpsl.ledger.commands import VALIDATION_EPOCH
 from gpsl.protocol import client_messages as wire
 from gpsl.protocol.stored_rows import RowsChanged
 from gpsl.sampling import build_sample_order
@@ -32,6 +33,7 @@ class HashWorker:
         self._is_evaluation = announcement.settings.is_evaluation
         self._orders = {}
         self._uploads = client.uploads[announcement.run_id, client.disk_number]
+        self._validation_uploads = client.uploads[announcement.run_id, client.disk_number, "validation"]
         self._unreadable_heads = {}
 
     def take_inventory(self, request):
@@ -135,6 +137,12 @@ class HashWorker:
     def find_changed_rows(self, stored_ranks, is_new_session):
         for stored in stored_ranks:
             yield
+            if stored.allocation.epoch == VALIDATION_EPOCH:
+                labels = model.get_validation_labels(self._index)
+                if self._validation_uploads.get(int(stored.allocation.digest)) != labels:
+                    self._client.simulation.coverage["withdrawn validation rows"] += 1
+                    yield RowsChanged(VALIDATION_EPOCH, [(0, stored.allocation.sample_count)])
+                continue
             epoch, order = stored.allocation.epoch, self._get_order(replace(stored.allocation, head_count=0))
             ranks = {rank for bounds in stored.ranges for rank in range(*bounds)}
             ranks.update(r for r in range(stored.first_rank, len(order)) if (epoch, r) in self._uploads)
@@ -173,6 +181,7 @@ class HashWorker:
         if self._client.defect == "exception":
             raise TaskError("the validation pass failed")
         all_labels = model.get_validation_labels(self._index)
+        self._validation_uploads[request.evaluation_id] = all_labels
         labels = all_labels[request.first_row :][: request.max_rows]
         (weight,) = model.decode_values(request.weights)
         activations = [model.compute_activation(weight, 0, label) for label in labels]

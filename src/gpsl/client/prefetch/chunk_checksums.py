@@ -5,6 +5,7 @@ from typing import Any
 
 import torch
 from torch.utils._pytree import tree_leaves
+from torch.utils.data import Dataset
 
 from gpsl.client.datasets.dataset_layers import iterate_base_rows
 from gpsl.client.datasets.sample_loader import raise_if_host_error
@@ -13,16 +14,20 @@ from gpsl.client.passes.inputs import iterate_tensors
 from gpsl.model.loading import convert_task_errors
 from gpsl.model.tensors import encode_tensor
 from gpsl.protocol.checksum import compute_checksum, split_bytes
+from gpsl.sampling.draws import Array
 
 CHECKSUM_BYTES = 8
 
 
 def compute_version_checksum(chunk: Chunk, salt: bytes) -> bytes | None:
+    return hash_sample_versions(chunk.data.loader.dataset, chunk.dataset_rows, salt)
+
+
+def hash_sample_versions(source: Dataset[Any], rows: Array, salt: bytes) -> bytes | None:
     """Return a checksum that needs no load, or None if the dataset has no `get_sample_versions`."""
-    rows = chunk.dataset_rows
     digest = hashlib.sha256(salt + (rows < 0).tobytes())
     try:
-        groups = list(iterate_base_rows(chunk.data.loader.dataset, rows[rows >= 0]))
+        groups = list(iterate_base_rows(source, rows[rows >= 0]))
     except (LookupError, TypeError, ValueError):  # A `Subset` has an invalid index, which the load reports.
         return None
     for dataset, base_rows in groups:
@@ -43,6 +48,11 @@ def compute_content_checksum(
 ) -> bytes:
     """`batch` has the inputs and labels of the samples of `chunk` outside the offsets `unreadable_rows`."""
     failures = [chunk.data.is_unreadable(int(chunk.indices[row])) for row in unreadable_rows]
+    return hash_batch(failures, batch, salt)
+
+
+def hash_batch(failures: list[bool], batch: tuple[Any, torch.Tensor] | None, salt: bytes) -> bytes:
+    """`failures` tells whether each sample that `batch` omits is unreadable now."""
     texts = [leaf for leaf in tree_leaves(batch) if isinstance(leaf, str | bytes | int)]
     slices = (part for tensor in iterate_tensors(batch) for part in split_bytes(encode_tensor(tensor)))
     summary = salt + ascii((failures, texts)).encode() + compute_checksum(slices)

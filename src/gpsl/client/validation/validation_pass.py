@@ -3,11 +3,9 @@
 import contextlib
 import functools
 import logging
-from collections.abc import Generator
-from typing import Any
+from collections.abc import Generator, Iterator
 
 import numpy as np
-import torch
 
 from gpsl.client.datasets.dataset_source import DatasetSource
 from gpsl.client.datasets.sample_keys import describe_row
@@ -17,6 +15,7 @@ from gpsl.client.passes.byte_parts import join_parts
 from gpsl.client.passes.inputs import check_finite
 from gpsl.client.validation.result_keys import ResultKeys
 from gpsl.client.validation.split_store import SplitStore
+from gpsl.client.validation.upload_checksums import LoadedRows, UploadChecksums
 from gpsl.client.validation.validation_filter import ValidationFilter
 from gpsl.data.pixel_digests import PixelCollector
 from gpsl.errors import DataError
@@ -28,14 +27,13 @@ from gpsl.sampling.draws import Array
 
 logger = logging.getLogger(__name__)
 
-_LoadedRows = tuple[Array, tuple[Any, torch.Tensor]]
-"""Dataset indices, with their inputs and labels."""
-
 
 class ValidationPass:
-    def __init__(self, source: DatasetSource, splits: SplitStore, salt: bytes | None) -> None:
+    def __init__(
+        self, source: DatasetSource, splits: SplitStore, salt: bytes | None, checksums: UploadChecksums
+    ) -> None:
         """Without a `salt`, the replies have no sample keys, so the replicas store none of their results."""
-        self._salt = salt
+        self._salt, self._checksums = salt, checksums
         self._keys: ResultKeys | None = None
         self._source, self._engine, self._splits = source, source.engine, splits
         self._filter: ValidationFilter | None = None
@@ -55,6 +53,7 @@ class ValidationPass:
         if request.first_row == 0:
             self.__dict__.pop("_validation_loader", None)
             self._filter = None
+        self._checksums.begin_reply(request)
         loader = self._validation_loader
         total_rows = loader.row_count if loader else 0
         rows = np.arange(request.first_row, min(request.first_row + request.max_rows, total_rows))
@@ -65,11 +64,12 @@ class ValidationPass:
             if self._filter is None or self._filter.step != request.split_context.step:
                 self._filter = ValidationFilter(self._source, self._splits, loader, request.split_context)
             row_filter = self._filter
+            load_rows = functools.partial(_load_untrained_rows, loader, row_filter, skipped_rows)
             with loader.prefetch_rows(row_filter.predict_rows(rows)):
                 for start in range(0, len(rows), loader.chunk_size):
                     self._check_order(loader)
                     chunk_rows = rows[start : start + loader.chunk_size]
-                    if batch := _load_untrained_rows(loader, row_filter, chunk_rows, skipped_rows):
+                    if batch := self._checksums.load_chunk(request, loader, chunk_rows, load_rows):
                         loaded_rows, (inputs, labels) = batch
                         if self._keys:  # The client model may change its inputs in place.
                             key_parts.append(self._keys.compute_keys(loaded_rows, inputs, labels))
@@ -89,6 +89,7 @@ class ValidationPass:
                     describe_row(loader.dataset, min(skipped_rows)),
                     skip_reason,
                 )
+        self._checksums.finish_reply(request, total_rows)
         return wire.ValidationReply(
             request.evaluation_id,
             request.first_row,
@@ -101,6 +102,20 @@ class ValidationPass:
             skip_reason=skip_reason,
             sample_keys=b"".join(key_parts) if all(key_parts) else b"",
         )
+
+    def compare_upload(self, upload_id: int) -> Iterator[bool]:
+        """Yield whether each further chunk of an upload is unchanged. Raise `DataError` during an outage."""
+        loader = self._validation_loader
+
+        def load_rows(rows: Array) -> LoadedRows | None:
+            assert loader
+            self._check_order(loader)
+            return _load_validation_rows(loader, rows)
+
+        for is_unchanged in self._checksums.compare_chunks(upload_id, loader, load_rows):
+            if not is_unchanged and loader and loader.has_outage():
+                raise DataError("no sample of its validation dataset is readable")
+            yield is_unchanged
 
     @functools.cached_property
     def _validation_loader(self) -> SampleLoader | None:
@@ -133,8 +148,8 @@ class ValidationPass:
 
 
 def _load_untrained_rows(
-    loader: SampleLoader, row_filter: ValidationFilter, rows: Array, skipped_rows: list[int]
-) -> _LoadedRows | None:
+    loader: SampleLoader, row_filter: ValidationFilter, skipped_rows: list[int], rows: Array
+) -> LoadedRows | None:
     """Like `_load_validation_rows`, but move the rows that may have been trained on to `skipped_rows`."""
     rows, excluded_rows = row_filter.partition_rows(rows)
     skipped_rows += excluded_rows.tolist()
@@ -151,7 +166,7 @@ def _load_untrained_rows(
     return _load_validation_rows(loader, np.setdiff1d(rows, copies)) if len(copies) < len(rows) else None
 
 
-def _load_validation_rows(loader: SampleLoader, rows: Array) -> _LoadedRows | None:
+def _load_validation_rows(loader: SampleLoader, rows: Array) -> LoadedRows | None:
     """Return the readable `rows`, or None if there are none."""
     with contextlib.suppress(Exception):
         return rows, check_finite(loader.load_checked_rows(rows, "validation", int(rows[0])))

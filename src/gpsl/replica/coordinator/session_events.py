@@ -1,5 +1,6 @@
 """Passes each event of a client's session to the parts of the `RunLeader` that it affects."""
 
+from gpsl.ledger.commands import VALIDATION_EPOCH
 from gpsl.protocol import client_messages as wire
 from gpsl.protocol import error_codes
 from gpsl.protocol.stored_rows import RowsChanged
@@ -145,6 +146,8 @@ def _handle_client_event(leader: RunLeader, client: int, event: wire.ClientEvent
             if event.reason == "announced" and leader.pipeline and leader.changes.repeats_sealed_windows:
                 leader.pipeline.requests.repeat_requests(client)  # It has discarded them.
             leader.membership.handle_leave(client, event)
+        case RowsChanged() if event.epoch == VALIDATION_EPOCH:
+            leader.background.submit_action(lambda: leader.lookahead.replace_validation_rows(client))
         case RowsChanged():
             leader.rechecks.handle_changed_rows(client, event)
         case wire.DatasetLoaded():

@@ -44,6 +44,10 @@ class Lookahead:
         self.validation.advance_upload(client)
         self._due_clients[client] = None
 
+    def replace_validation_rows(self, client: int) -> None:
+        self.validation.delete_uploads(client)
+        self._due_clients[client] = None
+
     def owes_data(self, client: int) -> bool:
         """Return whether the current epoch, or the step that ends it, still needs `client` online."""
         run, epoch = self._run, self._run.next_epoch_index

@@ -16,6 +16,7 @@ from gpsl.protocol.stored_rows import (
 )
 from gpsl.replica.coordinator.prefetch.prefetcher import Prefetcher
 from gpsl.replica.coordinator.prefetch.streams import get_first_rank
+from gpsl.replica.coordinator.prefetch.validation_streams import find_complete_stream
 from gpsl.replica.coordinator.proposer import Proposer
 from gpsl.replica.coordinator.step.row_changes import Leader, RowChanges
 
@@ -51,6 +52,11 @@ class Rechecks:
             for allocation in (current_allocation, *run.list_future_allocations(client))
             if allocation and self._prefetcher.is_active and not run.is_finished
         ]
+        stored_ranks += (
+            StoredRanks(upload.allocation, [], 0)
+            for upload in run.validation_uploads.get(client, ())
+            if not run.is_finished and find_complete_stream(self._prefetcher.store, client, upload)
+        )
         epoch, dropped_positions = run.epoch.index if run.epoch else 0, run.dropped_positions.get(client, [])
         replaced_positions = run.replaced_positions.get(client, [])
         void_positions = run.void_positions.get(client, [])

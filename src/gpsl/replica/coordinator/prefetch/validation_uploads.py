@@ -83,6 +83,12 @@ class ValidationUploader:
         self._uploads.pop(client, None)
         self._attempted_keys.pop(client, None)
 
+    def delete_uploads(self, client: int) -> None:
+        """Make every replica delete the client's rows, and allow a new upload."""
+        self.cancel_upload(client)
+        if self._run.validation_uploads.get(client):
+            self._proposer.propose(RecordValidationUploads(client, []))
+
     def is_uploading(self, client: int, upload_id: int) -> bool:
         return client in self._uploads and self._uploads[client].upload_id == upload_id
 
