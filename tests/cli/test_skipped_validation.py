@@ -47,7 +47,8 @@ def test_skipped_samples_are_on_record_through_a_restart_and_a_replaced_host(tmp
         start = "start", deployment.cluster_file, "--set", "training.epochs=1"
         assert finish_run(*start) == (16, {"North": 3})
         status = deployment.run_operator("status").stdout
-        assert "skips 3 samples of 1 clients" in status and "North skips 1 of 13 validation samples" in status
+        assert "skips 3 samples of 1 clients" in status and "North skips 3 validation samples" in status
+        assert "For 2 of them" in status and "It also skips 1 of 13 validation samples" in status
         assert "skips 3 validation samples" in deployment.read_log("North")
 
         deployment.terminate_nodes("South", 0)

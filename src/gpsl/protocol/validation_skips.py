@@ -22,6 +22,10 @@ SKIP_REASONS: dict[SkipCause, str] = {
         f"they have no ids, and load too slowly to compare within departure_timeout_s; {ERROR_HINT}"
     ),
 }
+COPY_REASON = (
+    "they may have the pixels of a trained image, or the data has changed since the client listed it; remove "
+    "any copies, and see the client's log"
+)
 
 
 class SummaryHeader(msgspec.Struct, frozen=True, array_like=True):
@@ -35,13 +39,25 @@ class SummaryHeader(msgspec.Struct, frozen=True, array_like=True):
     skip_cause: SkipCause | None
 
 
-def describe_skips(summary: bytes, run_id: bytes) -> str:
-    """Return an empty string unless `summary` is valid, belongs to `run_id` and reports skipped samples."""
+def describe_skips(summary: bytes, run_id: bytes, evaluated_count: int = 0) -> str:
+    """Return an empty string if no sample is skipped. `evaluated_count` is the last evaluation's count."""
+    header = _decode_header(summary)
+    if header and header.run_id == run_id and header.skip_cause:
+        listed_count = header.skipped_count
+        counts = f"{listed_count:,} of {header.sample_count:,}"
+        description = f"skips {counts} validation samples: {SKIP_REASONS[header.skip_cause]}"
+    else:
+        listed_count, description = 0, ""
+    if evaluated_count <= listed_count:
+        return description
+    total = f"skips {evaluated_count:,} validation samples in the last evaluation"
+    if not description:
+        return f"{total}: {COPY_REASON}"
+    return f"{total}. For {evaluated_count - listed_count:,} of them, {COPY_REASON}. It also {description}"
+
+
+def _decode_header(summary: bytes) -> SummaryHeader | None:
     try:
-        header = msgspec.msgpack.decode(summary, type=SummaryHeader)
+        return msgspec.msgpack.decode(summary, type=SummaryHeader)
     except (msgspec.DecodeError, UnicodeError, RecursionError):
-        return ""
-    if header.run_id != run_id or not header.skip_cause:
-        return ""
-    counts = f"{header.skipped_count:,} of {header.sample_count:,}"
-    return f"skips {counts} validation samples: {SKIP_REASONS[header.skip_cause]}"
+        return None

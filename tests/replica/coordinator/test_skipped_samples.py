@@ -51,6 +51,16 @@ def test_status_reports_the_skips_of_an_inventory_before_any_evaluation():
     assert title.endswith("(1):") and "clinic 1 skips 28 of 30" in line and "is_held_out" in line
 
 
+def test_status_adds_the_copies_that_only_an_evaluation_finds():
+    run = begin_required_evaluation()[0].run
+    state = SimpleNamespace(clients=[SimpleNamespace(name=f"clinic {index}") for index in range(100)])
+    summary = msgspec.msgpack.encode(SplitSummary(1, run.run_id, 40, 8, "overlap", 0))
+    run.split_summaries, run.evaluation = {0: summary, 2: summary}, build_result(1, [1] * 4, [20, 12, 8, 0])
+    both, copies, overlap = build_run_status(state, run, is_off_hours=False).validation_skips.values()
+    assert both.startswith("skips 20 ") and "For 12 of them" in both and both.endswith(overlap)
+    assert copies.startswith("skips 12 ") and "pixels" in copies and overlap.startswith("skips 8 of 40")
+
+
 def build_result(step, losses, skipped_counts):
     counts = [100 - count for count in skipped_counts]
     clients = [ClientMetrics(client, counts[client], {"loss": loss}) for client, loss in enumerate(losses)]

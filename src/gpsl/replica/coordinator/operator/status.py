@@ -61,11 +61,18 @@ def build_run_status(state: ClusterState, run: RunState, is_off_hours: bool) -> 
         checkpoint_steps=[checkpoint.step for checkpoint in run.checkpoints],
         evaluation=run.evaluation and msgspec.structs.replace(run.evaluation, clients=[]),
         validation_skips={
-            state.clients[client].name: description
-            for client, summary in run.split_summaries.items()
-            if (description := describe_skips(summary, run.run_id))
+            state.clients[client].name: text for client, text in _describe_all_skips(run).items()
         },
     )
+
+
+def _describe_all_skips(run: RunState) -> dict[int, str]:
+    counts = run.evaluation.skipped_samples if run.evaluation else {}
+    descriptions = {
+        client: describe_skips(run.split_summaries.get(client, b""), run.run_id, counts.get(client, 0))
+        for client in sorted(run.split_summaries.keys() | counts.keys())
+    }
+    return {client: description for client, description in descriptions.items() if description}
 
 
 def build_leader_status(state: ClusterState, leader: RunLeader, has_validation: bool) -> api.LeaderStatus:
