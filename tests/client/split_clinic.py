@@ -19,12 +19,14 @@ class Clinic:
         self.directory, self.state_directory = directory, directory / "state"
         self.load_datasets = load_datasets or (lambda: self.datasets)
         self.salt, self.summary, self.trained = b"secret", b"", set()
-        self.run_index, self.is_evaluation = -1, False
+        self.run_index, self.is_evaluation, self.past_summaries = -1, False, {}
         self.start_run()
 
     def start_run(self, has_initial_weights=False, is_evaluation=False, source_index=None):
         """`source_index` is the run whose export an evaluation validates."""
-        self.summary = self.earlier_summary = self.earlier_summary if self.is_evaluation else self.summary
+        if not self.is_evaluation:
+            self.past_summaries[self.run_index] = self.summary
+        self.summary = self.past_summaries.get(source_index) or self.past_summaries[max(self.past_summaries)]
         self.is_evaluation, self.source_index = is_evaluation, source_index
         self.run_index, self.has_initial_weights = self.run_index + 1, has_initial_weights
         self.step, self.allocation = 0, None

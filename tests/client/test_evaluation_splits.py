@@ -113,6 +113,27 @@ def test_lost_run_counts_in_every_later_evaluation(tmp_path, has_later_run):
     assert evaluate_weights(clinic, build_split(100), 0) == list(range(100, 120))
 
 
+def test_export_of_an_earlier_lost_run_is_judged_by_that_run(tmp_path):
+    clinic = Clinic(tmp_path)
+    clinic.run_epoch(*build_split(100))
+    clinic.start_run()
+    clinic.run_epoch(*build_split(120))
+    clinic.replace_host()
+    assert evaluate_weights(clinic, build_split(120), 1) == list(range(120, 140))
+    assert evaluate_weights(clinic, build_split(120), 0) == []
+    assert evaluate_weights(clinic, build_split(100), 0) == list(range(100, 120))
+
+
+@pytest.mark.xfail(strict=True, reason="after a state loss, a client gets only one run's summary")
+def test_unknown_weights_skip_the_samples_of_all_lost_runs(tmp_path):
+    clinic = Clinic(tmp_path)
+    clinic.run_epoch(*build_split(100))
+    clinic.start_run()
+    clinic.run_epoch(*build_split(120))
+    clinic.replace_host()
+    assert evaluate_weights(clinic, build_split(120)) == []
+
+
 def test_pixels_count_only_for_the_lineage(tmp_path):
     images, clinic = NumberedImages(tmp_path / "images", range(30)), Clinic(tmp_path)
     copies = declare_held_out(NumberedImages(tmp_path / "copies", range(30), "copy-{}.png"))
@@ -139,25 +160,26 @@ def test_histories_of_format_1_keep_their_lineage(tmp_path):
 
 
 @pytest.mark.parametrize("kind", KINDS)
-@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("seed", [0, 1, 2, 6])
 def test_random_runs_exports_and_state_losses(tmp_path, kind, seed):
     """No evaluation has a sample of the weights' real batches, and unchanged data gives the run's result."""
     generator, new_numbers = random.Random(f"{kind} {seed}"), itertools.count(1000)
     clinic, rows = Clinic(tmp_path), (name_rows(range(40)), name_rows(range(40, 65)))
-    exports, lost_skip_counts = {}, {}
+    exports, skip_counts, lost_skip_counts = {}, {}, {}
     for _ in range(4):
         if exports:
-            source_index = generator.choice([None, *exports])
+            known_indices = exports.keys() - list(lost_skip_counts)[:-1]  # See the expected failure above.
+            source_index = generator.choice([None, *sorted(known_indices)])
             clinic.start_run(has_initial_weights=source_index is not None)
             clinic.trained = set() if source_index is None else set(exports[source_index][0])
             rows = tuple(map(list, rows))
             change_rows(generator, *rows, new_numbers)
         result = clinic.run_epoch(*split_rows(kind, *rows))
         exports[clinic.run_index] = set(clinic.trained), rows, result
-        if generator.random() < 0.3:  # The ledger restores only the last run.
+        skip_counts[clinic.run_index] = clinic.skipped_count
+        if generator.random() < 0.3:
             clinic.replace_host()
-            exports = {clinic.run_index: exports[clinic.run_index]}
-            lost_skip_counts[clinic.run_index] = clinic.skipped_count
+            lost_skip_counts = dict(skip_counts)
         for _ in range(3):
             trained, own_rows, expected = exports[source_index := generator.choice(list(exports))]
             evaluated_rows = generator.choice([own_rows, rows, own_rows[::-1]])

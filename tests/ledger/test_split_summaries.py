@@ -15,3 +15,14 @@ def test_evaluations_do_not_replace_the_summary_of_the_last_training_run():
         state.run.split_summaries[0] = bytes([index])
         state = ClusterState.decode_snapshot(state.encode_snapshot())
     assert inherited == [None, None, b"\1", b"\1", b"\1", b"\4"]
+
+
+def test_evaluation_of_an_export_begins_with_the_summary_of_its_run():
+    state, inherited = ClusterState(), []
+    for index, source_id in enumerate([b"", b"", b"\0", b"unknown", b""]):
+        settings = RunSettings(is_evaluation=bool(source_id), weights_run_id=source_id)
+        state.apply_command(commands.StartRun(bytes([index]), settings, None), b"")
+        inherited.append(state.run.split_summaries.get(0))
+        state.run.split_summaries[0] = bytes([index])
+        state = ClusterState.decode_snapshot(state.encode_snapshot())
+    assert inherited == [None, b"\0", b"\0", b"\1", b"\1"]

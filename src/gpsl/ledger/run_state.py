@@ -105,8 +105,6 @@ class RunState(msgspec.Struct):
     """The clients that any evaluation of this run has covered."""
     split_summaries: dict[int, bytes] = {}
     """The split summary of each client's last committed inventory, in this run or an earlier one."""
-    earlier_split_summaries: dict[int, bytes] = {}
-    """In an evaluation, those of the earlier training runs. The next run inherits these instead."""
     last_epoch_counts: EpochCounts | None = None
     """Set once `epoch` is the one after the last, which only lends samples to the last step."""
     schedule: WindowSchedule | None = None

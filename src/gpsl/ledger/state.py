@@ -16,6 +16,7 @@ from gpsl.ledger.run_state import Checkpoint, Effects, RunState
 from gpsl.ledger.transitions import apply_run_command
 from gpsl.settings import RunSettings
 
+MAX_SUMMARIZED_RUNS = 16
 MAX_REQUEST_IDS = 4096
 UNRECORDED_VALIDITY = timedelta(days=730)
 """The client certificates of ledger formats 1 to 5 expire at most this long after their registration."""
@@ -67,6 +68,8 @@ class ClusterState(msgspec.Struct):
     """In the order in which they start."""
     cancelled_run_ids: list[bytes] = []
     """Of the latest runs that were deleted from the queue. A repeated request must not queue one again."""
+    past_split_summaries: dict[bytes, dict[int, bytes]] = {}
+    """By id, those of the latest training runs. The evaluation of an export begins with its run's."""
     suspended_run: RunState | None = None
     """The last training run, while only evaluations have followed it. `past_runs` has its blob references."""
 
@@ -171,11 +174,11 @@ class ClusterState(msgspec.Struct):
             and not any(previous.max_sample_counts.values())
         ):
             run.earlier_max_sample_counts = previous.earlier_max_sample_counts  # It loaded no training data.
-        summaries = (
-            previous.earlier_split_summaries if previous.settings.is_evaluation else previous.split_summaries
-        )
-        run.split_summaries = dict(summaries)
-        run.earlier_split_summaries = summaries if command.settings.is_evaluation else {}
+        if not previous.settings.is_evaluation:
+            entries = [*self.past_split_summaries.items(), (previous.run_id, previous.split_summaries)]
+            self.past_split_summaries = dict(entries[-MAX_SUMMARIZED_RUNS:])
+        summaries = next(reversed(self.past_split_summaries.values()), {})
+        run.split_summaries = summaries | self.past_split_summaries.get(command.settings.weights_run_id, {})
         if predecessor is None:
             # Earlier releases counted a run that had lost its pool as finished.
             assert previous.is_finished or previous.get_remaining_samples() == 0

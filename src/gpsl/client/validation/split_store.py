@@ -56,6 +56,10 @@ class _Version(msgspec.Struct, frozen=True):
     lost_summary: SplitSummary | None = None
     """The one from which `history` began anew. The validation data may have been unavailable at that time."""
 
+    @property
+    def has_inherited(self) -> bool:
+        return self.lost_summary.has_inherited if self.lost_summary else self.history.has_past
+
 
 class _RunFile(msgspec.Struct, frozen=True):
     format_version: Literal[1, 2] = 2
@@ -116,8 +120,11 @@ class SplitStore:
         history = self._add_listing(base, listing, context.step).history
         is_random, is_evaluation = self._source.is_split_random, self._source.engine.settings.is_evaluation
         step = 0 if is_evaluation else math.inf
+        fields = SplitSummary.from_history(
+            self._run_id, history, listing, self._salt, stored.copied_keys, step
+        )
         summary = msgspec.msgpack.encode(
-            SplitSummary.from_history(self._run_id, history, listing, self._salt, stored.copied_keys, step)
+            replace(fields, has_sources=context.has_initial_weights, has_inherited=base.has_inherited)
         )
         digests = (*base.summary_digests, _hash_summary(summary))
         versions = replace(base, history=history, summary_digests=digests), base
@@ -224,7 +231,7 @@ class SplitStore:
         if summary and summary.run_id != self._run_id:
             stored = self._read_file(name := summary.run_id.hex())
             if stored.ledger_summary != context.summary and not self._find_version(context, name):
-                sources = stored.source_names
+                sources = stored.source_names if summary.has_sources else frozenset()
                 if sources is None:  # A backup may have restored the files of the runs before it.
                     sources = find_lineage(self._read_origins(), "").run_names - {name}
                 self._open_file(name).write_value(
@@ -342,11 +349,13 @@ class SplitStore:
 
 def _build_origin(stored: _RunFile) -> RunOrigin:
     version = next(iter(stored.versions), None)
-    if version is None or version.lost_summary or stored.ledger_summary:
-        has_inherited = False
-    else:  # Format 1 does not tell random weights from a declaration on a `Subset`.
+    if stored.ledger_summary:
+        has_inherited = msgspec.msgpack.decode(stored.ledger_summary, type=SplitSummary).has_inherited
+    elif version:  # Format 1 does not tell random weights from a declaration on a `Subset`.
         is_undeclared = stored.source_names is None and version.history.kind != "declaration"
-        has_inherited = version.history.has_past or is_undeclared
+        has_inherited = version.has_inherited or is_undeclared
+    else:
+        has_inherited = False
     has_history = bool(version or stored.ledger_summary)
     return RunOrigin(stored.is_evaluation, has_history, stored.source_names, has_inherited)
 

@@ -35,6 +35,10 @@ class SplitSummary(SummaryHeader, frozen=True):
     """Of the training keys. Empty if a sample has left the training data, or validation has a copy of one."""
     buckets: bytes = b""
     large_buckets: bytes = b""
+    has_sources: bool = True
+    """Whether earlier runs may have trained the run's initial weights. 0.5.0 lacks this and the next."""
+    has_inherited: bool = False
+    """Whether the admitted keys exclude the samples of those runs."""
 
     @classmethod
     def from_history(
