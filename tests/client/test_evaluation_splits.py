@@ -113,12 +113,17 @@ def test_lost_run_counts_in_every_later_evaluation(tmp_path, has_later_run):
     assert evaluate_weights(clinic, build_split(100), 0) == list(range(100, 120))
 
 
-def test_export_of_an_earlier_lost_run_is_judged_by_that_run(tmp_path):
+def lose_two_runs(tmp_path):
     clinic = Clinic(tmp_path)
     clinic.run_epoch(*build_split(100))
     clinic.start_run()
     clinic.run_epoch(*build_split(120))
     clinic.replace_host()
+    return clinic
+
+
+def test_export_of_an_earlier_lost_run_is_judged_by_that_run(tmp_path):
+    clinic = lose_two_runs(tmp_path)
     assert evaluate_weights(clinic, build_split(120), 1) == list(range(120, 140))
     assert evaluate_weights(clinic, build_split(120), 0) == []
     assert evaluate_weights(clinic, build_split(100), 0) == list(range(100, 120))
@@ -126,11 +131,7 @@ def test_export_of_an_earlier_lost_run_is_judged_by_that_run(tmp_path):
 
 @pytest.mark.xfail(strict=True, reason="after a state loss, a client gets only one run's summary")
 def test_unknown_weights_skip_the_samples_of_all_lost_runs(tmp_path):
-    clinic = Clinic(tmp_path)
-    clinic.run_epoch(*build_split(100))
-    clinic.start_run()
-    clinic.run_epoch(*build_split(120))
-    clinic.replace_host()
+    clinic = lose_two_runs(tmp_path)
     assert evaluate_weights(clinic, build_split(120)) == []
 
 
