@@ -12,6 +12,9 @@ A model in a global variable is shared by all instances, so the leader builds on
 
 **Rejected.** Copying the first instance's weights into later ones. With an unseeded initialization, a teacher that the builder copies from the model would no longer equal it.
 
+**Failed attempt.** A new instance for every evaluation, without exception, truncated a log that the constructor opens, and would leak a writer's thread each time.
+So an evaluation's instance that holds a file or a thread is returned to its constructor's attributes and kept, provided that its builders return new modules.
+
 **Limit.** An in-place edit of a cached `state_dict` that a builder then copies into new modules is not found: it looks like an unseeded initialization.
 
 **Test.** tests/replica/trainer/test_instances.py.

@@ -1,5 +1,7 @@
 """A builder is called once on an instance of the Task, and no check runs in the instance that trains."""
 
+import io
+
 import pytest
 import torch
 from torch import nn
@@ -8,6 +10,7 @@ from gpsl.replica.messages import trainer_messages as messages
 from tests.replica.trainer.test_task_state import CachingTask, SlicingTask, build_network
 from tests.replica.trainer.test_trainer import DIGEST, STEP_COUNT, SplitRun, TrainerFailedError, fail_over
 from tests.training.reference import assert_weights_close
+from tests.training.tasks import ConfigurableTask
 
 
 def scale_weight(network):
@@ -43,6 +46,30 @@ class SharedEditingTask(EditingTask, CachingTask):
     pass
 
 
+class EditingLogTask(EditingTask):
+    def __init__(self):
+        super().__init__()
+        self.log_file = io.StringIO()
+
+
+class LogTask(ConfigurableTask):
+    def __init__(self):
+        super().__init__()
+        self.criterion = nn.CrossEntropyLoss()
+        self.log_file = open(self.config["path"], "w", buffering=1)  # noqa: SIM115
+
+    def build_server_model(self):
+        self.criterion.register_forward_hook(lambda layer, inputs, loss: 2 * loss)
+        return super().build_server_model()
+
+    def compute_loss(self, outputs, labels):
+        return self.criterion(outputs, labels)
+
+    def compute_metrics(self, outputs, labels):
+        self.log_file.write(f"{len(labels)}\n")
+        return {}
+
+
 class BatchSizeTask(SlicingTask):
     """Appends each batch's size to a list that no restore reaches."""
 
@@ -63,9 +90,17 @@ def evaluate_zeros(run):
     return reply.result.metrics
 
 
+def test_later_evaluations_keep_the_log_of_the_first_and_get_each_hook_once(tmp_path):
+    run = start_run(LogTask, path=str(path := tmp_path / "log"))
+    metrics, lines = evaluate_zeros(run), path.read_text()
+    assert [evaluate_zeros(run) for _ in range(2)] == [metrics] * 2
+    assert lines and path.read_text() == 3 * lines
+
+
+@pytest.mark.parametrize("task_class", [EditingTask, EditingLogTask])
 @pytest.mark.parametrize("edit", EDITS)
-def test_edit_of_a_builder_applies_once_in_training_and_in_each_evaluation(edit):
-    run, expected_run = (start_run(task_class, edit=edit) for task_class in (EditingTask, EditedTask))
+def test_edit_of_a_builder_applies_once_in_training_and_in_each_evaluation(task_class, edit):
+    run, expected_run = start_run(task_class, edit=edit), start_run(EditedTask, edit=edit)
     (repeated,) = run.send_request(messages.Initialize(2, run.pipeline, STEP_COUNT, None))
     run.state = memoryview(repeated.state.content)
     run.restore_state()

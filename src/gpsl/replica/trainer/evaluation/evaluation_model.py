@@ -13,6 +13,7 @@ from gpsl.ledger.layout import Layout
 from gpsl.model.checks.change_guard import MAX_COPIED_BYTES
 from gpsl.model.export import select_inference_weights
 from gpsl.model.loading import build_client_model, build_server_model, find_shared_tensor, load_task
+from gpsl.model.object_kinds import is_process_local
 from gpsl.model.precision import select_precision
 from gpsl.model.private_generators import PrivateGenerators
 from gpsl.model.randomness import seed_generators
@@ -57,7 +58,8 @@ class EvaluationModel:
         """The large values that training does not copy either, with their checksums."""
         self._generators = PrivateGenerators(())
         self.task: Task
-        """Each evaluation has a new instance, because a builder may change a module of the constructor."""
+        self._task_stores: list[AttributeStore] = []
+        """The attributes of `task` as its constructor has left them, and as its first builders have."""
         self._layout: Layout
         self._restore_committed_state: Callable[[], None]
 
@@ -140,20 +142,44 @@ class EvaluationModel:
                 )
 
     def _build_halves(self) -> None:
-        self._halves, self.task = [], load_task(self._settings)
-        builders = build_client_model, build_server_model
-        halves = [build_model(self.task, self._training.seed, self._device) for build_model in builders]
+        """Use a new instance of the Task, because a builder may change a module of the constructor.
+
+        An instance that has a file or a thread is kept if it builds new modules. A new one for each
+        evaluation would truncate its log, and leak the threads.
+        """
+        previous_halves, self._halves, halves = self._halves, [], []
+        if previous_halves and is_process_local(vars(self.task), self.task):
+            for store in reversed(self._task_stores):
+                store.reset_attributes()
+            halves = self._call_builders()
+        if not halves or _list_member_ids(halves) & _list_member_ids(previous_halves):
+            self.task = load_task(self._settings)
+            self._task_stores = [self._record_task_attributes()]
+            halves = self._call_builders()
         trained_halves = [self.trained.client.model, self.trained.server.model]
         if find_shared_tensor(torch.nn.ModuleList(halves), torch.nn.ModuleList(trained_halves)):
             raise TaskError("validation needs each Task instance to build modules of its own")
         self._halves = halves
 
+    def _call_builders(self) -> list[torch.nn.Module]:
+        builders = build_client_model, build_server_model
+        return [build_model(self.task, self._training.seed, self._device) for build_model in builders]
+
+    def _record_task_attributes(self) -> AttributeStore:
+        task = self.task
+        return AttributeStore(
+            "other_attributes",
+            lambda: list_namespaces({"": task}, task, self._halves),
+            task,
+            (),
+            self._device,
+        )
+
     def _load_trees(self, trees: dict[str, Any]) -> None:
         task, (client_model, model), tree = self.task, self._halves, trees["server"]
-        halves = self._halves
-        attributes = AttributeStore(  # Its initial values precede the optimizers, as in training.
-            "other_attributes", lambda: list_namespaces({"": task}, task, halves), task, (), self._device
-        )
+        if len(self._task_stores) == 1:  # Its initial values precede the optimizers, as in training.
+            self._task_stores.append(self._record_task_attributes())
+        attributes = self._task_stores[1]
         variables, self._variables_tree = self.trained.task_state.variables, trees.get("task", {})
         self._parameter_groups = build_validation_optimizers(task, self._halves, trees)
         if not attributes.restore_local_objects(tree) or tree.get("attributes_local"):
@@ -240,6 +266,10 @@ def flatten_outputs(outputs: object, source: str, row_count: int) -> Outputs:
                 "for each sample, or a dict or tuple of such tensors"
             )
     return Outputs(leaves, structure)
+
+
+def _list_member_ids(halves: list[torch.nn.Module]) -> set[int]:
+    return {id(x) for half in halves for x in (*half.modules(), *half.parameters(), *half.buffers())}
 
 
 def _has_no_content(value: object) -> bool:
