@@ -7,7 +7,7 @@ Cases `first_pass_cache_ignores_initial_weights`, `first_batch_statistics_differ
 **Cause.** The probes ran on the module that trains, and compared only the buffers and outputs of two equal passes.
 
 **Fix.** The probes run on a second instance of the Task, and what they change in Python objects is undone. So the first pass of the module that trains has committed weights.
-`state_check.py` has two rules. A pass after one with other samples and trainable weights equals that of a new module. And no pass reads a value that every pass changes:
+`state_check.py` has two rules. A pass after one with other samples and trainable weights equals that of a new module, with validation also in evaluation mode. And no pass reads a value that every pass changes:
 each such value is replaced by an object that accepts only updates.
 
 **Rejected.** Refusing every change. It would refuse a hook that collects features, and a counter for a log.

@@ -11,7 +11,7 @@ A method with `functools.cache` has a cache for each client. The rehearsal and t
 
 **Rejected.** An instance for each client: its constructor or builder holds a whole model, and global variables would still be shared. A new `load_dataset` at each turn: a step has about 167 turns.
 
-**Limit.** Changes inside a module-level cache's result, an extension's object or an array above 64 KiB are still shared. Only the comparison of rows can find them.
+**Limit.** Changes inside an extension's object, an array above 64 KiB, or the results of a module-level cache with more than four, are still shared. So is what the first client does to such a result in the call that creates it. Only the comparison of rows can find them.
 
 **Test.** tests/client/test_shared_task.py.
 

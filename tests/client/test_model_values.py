@@ -11,7 +11,7 @@ from gpsl.errors import TaskError
 from gpsl.model.tensors import WeightsCodec, decode_tensor, encode_tensor
 from tests.client import test_client_engine as models
 from tests.client.test_client_engine import INPUTS, KEY, Layer, build_hooked_layer
-from tests.training.tasks import CUT, FEATURES
+from tests.training.tasks import CUT, FEATURES, ConfigurableTask
 
 start_engine = models.start_engine
 
@@ -55,6 +55,12 @@ class CachedMethodLayer(nn.Linear):
         return super().forward(inputs) / self.get_scale()
 
 
+def cache_in_evaluation(layer, inputs):
+    if not layer.training and layer.cache is None:
+        layer.cache = layer.weight[0].clone()
+    return inputs - (layer.weight[0] if layer.training else layer.cache)
+
+
 def build_counting_layer(count_pass, **attributes):
     return build_layer(lambda layer, x: x if count_pass(layer) < 10**4 else 2 * x, **attributes)
 
@@ -78,6 +84,7 @@ def build_counting_hook_layer():
 def record_statistics(layer, inputs):
     layer.history.append(inputs.mean().item())
     layer.mean = 0.9 * layer.mean + 0.1 * inputs.mean()
+    layer.counts[0] += 1
     layer.last_inputs = inputs
 
 
@@ -106,6 +113,7 @@ MIXING_MODELS = {
 STATEFUL_MODELS = {
     "first_batch": (lambda: build_caching_layer(lambda _, x: x.mean(0)), "cache"),
     "trainable_weights": (lambda: build_caching_layer(lambda layer, _: layer.weight[0]), "cache"),
+    "evaluation": (lambda: build_layer(cache_in_evaluation, cache=None), "cache"),
     "cached_method": (lambda: CachedMethodLayer(FEATURES, CUT), "an attribute"),
     "number": (lambda: build_counting_layer(lambda m: m.call_count), "call_count"),
     "dict": (lambda: build_counting_layer(count_in_dict, counts={"passes": 0}), "counts.passes"),
@@ -117,7 +125,7 @@ STATEFUL_MODELS = {
 VALID_MODELS = {
     "zero_gate": lambda: build_gated_layer(lambda x: x.softmax(1)),
     "squeeze": lambda: Layer(normalize_squeezed_rows),
-    "unread_statistics": lambda: build_layer(record_statistics, history=[], mean=0.0),
+    "unread_statistics": lambda: build_layer(record_statistics, history=[], mean=0.0, counts=[0]),
     "row_penalty": lambda: build_layer(add_row_penalty, scale=nn.Parameter(torch.ones(FEATURES))),
     "thresholds": lambda: nn.Sequential(nn.Linear(FEATURES, FEATURES), Layer(lambda _, x: (99 * x).round())),
     "cache_of_buffer": lambda: build_caching_layer(lambda layer, _: layer.offset),
@@ -138,7 +146,8 @@ def test_hook_that_adds_a_penalty_is_refused(start_engine, coefficient):
 
 
 @pytest.mark.parametrize("name", STATEFUL_MODELS)
-def test_state_that_a_later_pass_reads_is_refused_by_name(start_engine, name):
+def test_state_that_a_later_pass_reads_is_refused_by_name(start_engine, monkeypatch, name):
+    monkeypatch.setattr(ConfigurableTask, "load_validation_dataset", ConfigurableTask.load_dataset)
     build_model, path = STATEFUL_MODELS[name]
     with pytest.raises(TaskError, match=f"keeps state in .*{path}"):
         start_engine(build_model)

@@ -30,6 +30,16 @@ class Scaler:
     class_value = None
 
 
+@functools.cache
+def get_options():
+    return {}
+
+
+@functools.lru_cache(1)
+def get_scaler():
+    return Scaler()
+
+
 def set_global(task, value):
     global global_value
     global_value = value
@@ -53,6 +63,8 @@ STORES = {
     "array": (lambda task, x: task.array.fill(x), lambda task: task.array.item()),
     "global": (set_global, lambda task: global_value),
     "class": (lambda task, x: setattr(Scaler, "class_value", x), lambda task: Scaler.class_value),
+    "cached_dict": (lambda task, x: get_options().update(median=x), lambda task: get_options()["median"]),
+    "cached_helper": (lambda task, x: setattr(get_scaler(), "value", x), lambda task: get_scaler().value),
     "cached_method": (lambda task, x: setattr(task, "value", x), lambda task: task.get_cached_value()),
 }
 

@@ -25,6 +25,7 @@ class SharedTask:
         self._changed_holders: dict[Holder, None] = {}
         self._count_calls: Callable[[], int] | None = None
         self._call_count = 0
+        self._is_state_large = False
 
     def add_task(
         self,
@@ -39,9 +40,13 @@ class SharedTask:
         self._state = state = self._state or MutableState(type(task))
         state.add_roots({**modules, "task": task, "other": tuple(other_roots)}, shared_objects)
         self._changed_holders |= {holder: None for holder in state.holders if holder.owner is vars(task)}
+        self._count_calls = count_calls
+        self._measure_state(state)
+
+    def _measure_state(self, state: MutableState) -> None:
         contents = (holder.content for holder in state.holders)
         value_count = sum(10 + len(x) if isinstance(x, dict | list) else 100 for x in contents)
-        self._count_calls = count_calls if value_count > MAX_ALWAYS_COMPARED_VALUES else None
+        self._is_state_large = value_count > MAX_ALWAYS_COMPARED_VALUES
 
     @contextlib.contextmanager
     def suspend_clients(self) -> Iterator[None]:
@@ -67,16 +72,17 @@ class SharedTask:
     def end_turn(self) -> None:
         if not (self._state and (scope := self._active_scope)):
             return
-        holders: Iterable[Holder] = self._state.holders
-        if self._count_calls:
-            if self._call_count == (call_count := self._count_calls()):
-                holders = self._changed_holders
-            self._call_count = call_count
+        call_count = self._count_calls() if self._count_calls else self._call_count + 1
+        has_called, self._call_count = call_count != self._call_count, call_count
+        holders = self._state.holders if has_called or not self._is_state_large else self._changed_holders
         scope.changes = [change for holder in holders for change in holder.list_changes()]
         for change in scope.changes:
             change.holder.write_value(change.key, change.before)
             self._changed_holders[change.holder] = None
         self._active_scope = None
+        if has_called:  # The next client may get the same object from a cache, and change it.
+            self._state.add_cached_results()
+            self._measure_state(self._state)
 
 
 class ClientScope:

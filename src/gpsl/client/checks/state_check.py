@@ -3,8 +3,10 @@
 A cache of frozen weights or of constants passes, and so does a counter or a log that no pass reads.
 """
 
+import contextlib
+import functools
 import io
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator, Sequence
 from typing import Any, NoReturn
 
 import numpy as np
@@ -12,11 +14,12 @@ import torch
 from torch.utils._pytree import tree_leaves
 
 from gpsl.client.checks.partition_check import has_other_outputs
-from gpsl.client.checks.probe_model import PassValues, ProbeModel
+from gpsl.client.checks.probe_model import ProbeModel
 from gpsl.client.passes.row_selection import select_rows
 from gpsl.errors import TaskError
 from gpsl.model.splitting.model_part import list_model_parts
 from gpsl.model.state.mutable_state import MISSING, Change, MappingHolder, MutableState, has_equal_elements
+from gpsl.model.task import Task
 
 _ADVICE = "but each client takes other passes; move that layer to the server model"
 
@@ -24,22 +27,28 @@ _ADVICE = "but each client takes other passes; move that layer to the server mod
 def check_first_pass(probe: ProbeModel, weights: memoryview, later_weights: memoryview, pair: Any) -> None:
     """A pass must be that of a new module, after one with other samples and other trainable weights."""
     first, second = (select_rows(pair, 2, [row, row]) for row in (0, 1))
-    try:
-        probe.reset_state()
+    runners: list[Callable[[memoryview, Any], Sequence[torch.Tensor]]] = []
+    with contextlib.suppress(Exception):  # The step that uses such a sample reports it.
         row_gradients = probe.draw_row_gradients(later_weights, second)
-        probe.reset_state()
-        expected = probe.compute_values(later_weights, second, row_gradients)
-        probe.reset_state()
-        state = probe.record_state()
-        probe.compute_values(weights, first, row_gradients)
-    except Exception:  # The step that uses such a sample reports it.
-        return
-    paths = sorted({change.path for change in state.list_changes()})
-    if _has_other_values(probe, later_weights, second, row_gradients, expected):
-        raise TaskError(
-            f"the client model keeps state in {', '.join(paths[:3]) or 'an attribute'} that depends on the "
-            f"samples or the trainable weights of an earlier pass, {_ADVICE}, or compute it in every pass"
-        )
+        runners.append(functools.partial(probe.compute_values, row_gradients=row_gradients))
+    if type(probe.model.task).load_validation_dataset is not Task.load_validation_dataset:
+        runners.append(lambda *arguments: [probe.model.run_evaluation_pass(*arguments)])
+    for run_pass in runners:
+        try:
+            probe.reset_state()
+            expected = run_pass(later_weights, second)
+            probe.reset_state()
+            state = probe.record_state()
+            run_pass(weights, first)
+        except Exception:
+            continue
+        paths = sorted({change.path for change in state.list_changes()})
+        if _has_other_values(functools.partial(run_pass, later_weights, second), expected):
+            raise TaskError(
+                f"the client model keeps state in {', '.join(paths[:3]) or 'an attribute'} that depends on "
+                f"the samples or the trainable weights of an earlier pass, {_ADVICE}, or compute it in every "
+                "pass"
+            )
 
 
 def check_repeated_changes(probe: ProbeModel, weights: memoryview, inputs: Any) -> None:
@@ -57,7 +66,7 @@ def check_repeated_changes(probe: ProbeModel, weights: memoryview, inputs: Any) 
         return
     for change in changes:
         change.holder.write_value(change.key, change.after)
-    is_read = _has_other_values(probe, weights, inputs, row_gradients, expected)
+    is_read = _has_other_values(lambda: probe.compute_values(weights, inputs, row_gradients), expected)
     state.undo_changes()
     if is_read:
         paths = sorted({x.path for x in changes if x.after.is_read} or {x.path for x in changes})
@@ -68,10 +77,10 @@ def check_repeated_changes(probe: ProbeModel, weights: memoryview, inputs: Any) 
 
 
 def _has_other_values(
-    probe: ProbeModel, weights: memoryview, inputs: Any, row_gradients: torch.Tensor, expected: PassValues
+    run_pass: Callable[[], Sequence[torch.Tensor]], expected: Sequence[torch.Tensor]
 ) -> bool:
     try:
-        return any(map(has_other_outputs, expected, probe.compute_values(weights, inputs, row_gradients)))
+        return any(map(has_other_outputs, expected, run_pass()))
     except Exception:
         return True
 
@@ -125,9 +134,10 @@ class _WriteOnlyValue:
         self.is_read = True
         raise TypeError("the value is read")
 
-    __add__ = __sub__ = __mul__ = __rmul__ = __truediv__ = add_ = lerp_ = mul_ = _update
+    __add__ = __sub__ = __mul__ = __rmul__ = __truediv__ = __getitem__ = add_ = lerp_ = mul_ = _update
     __setitem__ = add = append = extend = _ignore
-    __bool__ = __eq__ = __ne__ = __lt__ = __le__ = __gt__ = __ge__ = __mod__ = __next__ = __len__ = _refuse
+    __bool__ = __eq__ = __ne__ = __lt__ = __le__ = __gt__ = __ge__ = __mod__ = _refuse
+    __contains__ = __iter__ = __len__ = __next__ = _refuse
 
     def __hash__(self) -> int:
         self._refuse()

@@ -42,6 +42,16 @@ class ClientModel:
         )
         return outputs
 
+    def run_evaluation_pass(self, weights: memoryview, inputs: Any) -> torch.Tensor:
+        """`eval()` follows the loading of the weights, because it may merge adapters or fill a cache."""
+        self.codec.load_weights(weights)
+        self.module.eval()
+        try:
+            with torch.no_grad():
+                return self.run_loaded_pass(inputs, (0, 0, 0)).clone()
+        finally:
+            self.module.train()
+
     def seed_pass(self, key: ChunkKey) -> None:
         keys = (self.training.seed, "client pass", *key)
         seed_generators(self.device, *keys)

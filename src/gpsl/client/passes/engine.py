@@ -249,17 +249,12 @@ class ClientEngine:
         return activations
 
     def run_validation(self, weights: memoryview, inputs: Any) -> memoryview:
-        """`eval()` follows the loading of the weights, because it may merge adapters or fill a cache."""
         versions = [parameter._version for parameter in self._model.parameters()]
-        self._codec.load_weights(self._codec.get_validation_weights(weights))
-        self._model.eval()
         try:
-            with torch.no_grad():
-                outputs = self._half.run_loaded_pass(inputs, (0, 0, 0))
+            outputs = self._half.run_evaluation_pass(self._codec.get_validation_weights(weights), inputs)
             self._set_output_shape(outputs.shape[1:])
             return self._encode_activations(outputs)
         finally:
-            self._model.train()
             if versions != [parameter._version for parameter in self._model.parameters()]:
                 self._graph_bytes_per_input_byte = 0.0  # Autograd would refuse the retained graphs.
 

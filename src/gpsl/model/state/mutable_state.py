@@ -5,6 +5,7 @@ shallow copies, and the content of small tensors and arrays. It misses the state
 """
 
 import functools
+import gc
 import operator
 import queue
 import types
@@ -29,6 +30,8 @@ from gpsl.model.task import Task
 
 MAX_ARRAY_BYTES = 2**16
 """A larger tensor or array holds samples or weights, so only its replacement is found."""
+MAX_SHARED_RESULTS = 4
+"""A function with more cached results has some for each caller."""
 MISSING: Any = object()
 """The value of an absent key."""
 
@@ -139,6 +142,7 @@ class MutableState:
         self.holders: list[Holder] = []
         self._is_user_module: Callable[[object], bool] = lambda name: is_user_module(str(name), task_class)
         self._visited: dict[int, object] = {}
+        self._caches: list[Any] = []
         self._named_globals: dict[int, MappingHolder] = {}
 
     def add_roots(self, roots: dict[str, object], ignored: Iterable[object] = ()) -> None:
@@ -150,6 +154,18 @@ class MutableState:
             if type(value) not in _LEAF_TYPES and id(value) not in self._visited:
                 self._visited[id(value)] = value
                 pending.extend(self._visit_value(path, value))
+
+    def add_cached_results(self) -> None:
+        """Record the present content of the few results of each function with `functools.cache`."""
+        for cache in list(self._caches):
+            if 0 < cache.cache_info().currsize <= MAX_SHARED_RESULTS:
+                results = gc.get_referents(cache)
+                if cache.cache_parameters()["maxsize"] is None:  # Its results are the values of a dict.
+                    results = [x for table in results if type(table) is dict for x in table.values()]
+                else:  # The values of its dict are internal links.
+                    results = [x for x in results if not _has_cache_links(x)]
+                for result in results:
+                    self.add_roots({"a cached result": result})
 
     def list_changes(self) -> list[Change]:
         return [change for holder in self.holders for change in holder.list_changes()]
@@ -198,6 +214,7 @@ class MutableState:
         elif kind is types.CellType:
             yield from self._add_mapping(MappingHolder(ObjectAttributes(value, ["cell_contents"]), path))
         else:
+            self._caches += [value] if kind is _CACHE_TYPE else []
             yield from ((path, getattr(value, name, None)) for name in _WRAPPED_NAMES.get(kind, ()))
         if _is_searched_instance(value, self._is_user_module(kind.__module__)):
             if slot_names := list_slot_names(kind):
@@ -253,6 +270,10 @@ def has_equal_elements(first: Any, second: Any) -> bool:
     if not torch.is_tensor(first):
         return bool(first.tobytes() == second.tobytes())
     return torch.equal(first, second) or bool(((first == second) | (first.isnan() & second.isnan())).all())
+
+
+def _has_cache_links(value: object) -> bool:
+    return type(value) is dict and any(type(x).__name__ == "_lru_list_elem" for x in value.values())
 
 
 def _is_small_array(value: Any) -> bool:
