@@ -90,7 +90,7 @@ class Coordinator:
         self._has_recovered = False
         self._was_evaluating = False
         self._client_hours = ClientHours()
-        self._policies = PolicyRecorder(state)
+        self._policies = PolicyRecorder()
         self._run_queue = RunQueue(self.leadership, self.task, environment.get_time)
         self._last_device_error: tuple[bytes, int] | None = None
         """The run id and the committed step count at the trainer's last device error."""
@@ -156,7 +156,9 @@ class Coordinator:
             elif isinstance(event, local.ClientProfile):
                 self.leadership.client_profiles[event.client] = event
                 if event.policy:
-                    self._policies.add_policy(event.client, event.policy)
+                    self._policies.add_policy(event.client, (gateway, event.connection_id), event.policy)
+            elif isinstance(event, local.PolicyWithdrawn):
+                self._policies.remove_policy(event.client, (gateway, event.connection_id))
             elif isinstance(event, local.ChainHeadReported):
                 self.operator_requests.client_heads[event.client_name] = event.head
             elif isinstance(event, local.RevocationsReported):
@@ -212,6 +214,7 @@ class Coordinator:
         self.operator_requests.handle_gateway_restart()
         self.leadership.handle_worker_restart()
         self.task.handle_trainer_restart()
+        self._policies = PolicyRecorder()
         self._is_roster_stale = True
 
     def process_changes(self) -> None:

@@ -113,7 +113,9 @@ class Gateway:
     def remove_peer(self, peer: Peer, frame_error: str | None = None) -> None:
         if frame_error:
             self._report_problem(peer, frame_error)
-        self._peers.pop(peer.connection_id, None)
+        is_open = self._peers.pop(peer.connection_id, None) is not None
+        if is_open and peer.client is not None and peer.hello and peer.hello.task_digest is not None:
+            self._emit(local.PolicyWithdrawn(peer.client, peer.connection_id))
         self._lease.remove_peer(peer)
         self._packages.end_download(peer)
         self._cancel_row_requests(peer)
@@ -311,7 +313,12 @@ class Gateway:
             digest = task_digest or hello.task_digest
             self._emit(
                 local.ClientProfile(
-                    peer.client, hello.release, hello.protocol_version, digest, _get_policy(hello)
+                    peer.client,
+                    hello.release,
+                    hello.protocol_version,
+                    digest,
+                    _get_policy(hello),
+                    peer.connection_id,
                 )
             )
 

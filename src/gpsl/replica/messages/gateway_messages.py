@@ -266,6 +266,14 @@ class ClientProfile(Message):
     task_digest: str
     policy: DeclaredPolicy | None = None
     """None if the client's protocol version is not supported."""
+    connection_id: int = 0
+
+
+class PolicyWithdrawn(Message):
+    """The connection behind a `ClientProfile` with a policy has closed."""
+
+    client: int
+    connection_id: int
 
 
 class ChainHeadReported(Message):
@@ -333,6 +341,7 @@ GatewayEvent = (
     SessionEvent
     | CertificateInUse
     | ClientProfile
+    | PolicyWithdrawn
     | ChainHeadReported
     | RevocationsReported
     | HeardClients

@@ -4,13 +4,20 @@ So a client's hours count while its host is off, and every replica knows whose r
 
 Rules:
 - The policy of an admitted session is proposed before the session gets a request.
-- That of another connection, as outside the client's hours, is proposed only while the client has no session.
+- That of another connection, as outside the client's hours, counts only while the connection is open, the
+  client has no session, and none of its connections has the recorded policy.
+- Such a connection may yet be refused. So it never allows row storage, and removes the hours only if it
+  cannot get a session.
 """
 
+from msgspec.structs import replace
+
 from gpsl.ledger.commands import DeclaredPolicy, RecordPolicy
-from gpsl.ledger.state import ClusterState
 from gpsl.replica.coordinator.membership.sessions import Sessions
 from gpsl.replica.coordinator.proposer import Proposer
+
+ConnectionKey = tuple[int, int]
+"""A gateway and its id of the connection."""
 
 
 def record_policy(proposer: Proposer, client: int, policy: DeclaredPolicy) -> None:
@@ -21,18 +28,25 @@ def record_policy(proposer: Proposer, client: int, policy: DeclaredPolicy) -> No
 class PolicyRecorder:
     """It runs in every role, since a follower may have to record a policy after a failover."""
 
-    def __init__(self, state: ClusterState) -> None:
-        self._state = state
-        self._unrecorded: dict[int, DeclaredPolicy] = {}
+    def __init__(self) -> None:
+        self._policies: dict[int, dict[ConnectionKey, DeclaredPolicy]] = {}
+        """Of each client's open connections, oldest first."""
 
-    def add_policy(self, client: int, policy: DeclaredPolicy) -> None:
-        self._unrecorded[client] = policy
+    def add_policy(self, client: int, connection: ConnectionKey, policy: DeclaredPolicy) -> None:
+        self._policies.setdefault(client, {})[connection] = policy
+
+    def remove_policy(self, client: int, connection: ConnectionKey) -> None:
+        self._policies.get(client, {}).pop(connection, None)
 
     def handle_tick(self, proposer: Proposer | None, sessions: Sessions | None) -> None:
-        clients = (proposer.proposed if proposer else self._state).clients
-        self._unrecorded = {
-            c: policy for c, policy in self._unrecorded.items() if clients[c].policy != policy
-        }
-        for client, policy in self._unrecorded.items():
-            if proposer and (sessions is None or client not in sessions):
-                record_policy(proposer, client, policy)
+        if proposer is None:
+            return
+        for client, policies in self._policies.items():
+            if not policies or (sessions is not None and client in sessions):
+                continue
+            recorded = proposer.proposed.clients[client].policy
+            if recorded not in policies.values():
+                policy = next(reversed(policies.values()))
+                hours = policy if policy.training_hours or sessions is None else recorded
+                allows_row_storage = policy.allows_row_storage and recorded.allows_row_storage
+                record_policy(proposer, client, replace(hours, allows_row_storage=allows_row_storage))
