@@ -85,15 +85,19 @@ def _write_weights(
     import torch
 
     from gpsl.model.export import export_weights
-    from gpsl.model.loading import load_task
+    from gpsl.model.loading import import_task_class
+    from gpsl.replica.trainer.state.exporting_task import load_exporting_task
 
     torch.set_num_threads(1)  # More threads are far slower on busy cores.
+    task = None
     try:
-        task = None if is_prefixed else load_task(run.settings)
+        if not is_prefixed:
+            import_task_class(run.settings.training.task)
+            if not allows_changed_task:
+                _check_task_code(run.settings.training.task, state, checkpoint.step)
+            task = load_exporting_task(run.settings, state)
     except TaskError as error:
         raise TaskError(f"{error}; --prefixed exports without the Task") from error
-    if task and not allows_changed_task:
-        _check_task_code(run.settings.training.task, state, checkpoint.step)
     export_weights(state, checkpoint.step, target, task, checkpoint.is_exact)
 
 

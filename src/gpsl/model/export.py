@@ -11,7 +11,10 @@ from gpsl.model.loading import convert_task_errors
 from gpsl.model.state.codec import decode_state
 from gpsl.model.state.stored_aliases import replace_copies
 from gpsl.model.task import Task, prefix_state_dicts
+from gpsl.model.tensors import encode_tensor
 from gpsl.storage.files import write_file_atomically
+
+CONVERTER_KEY = "converted_by"
 
 _StateDicts = tuple[dict[str, torch.Tensor], dict[str, torch.Tensor]]
 
@@ -45,11 +48,15 @@ def export_weights(
 ) -> None:
     """Write the weights under the keys of `task.export_state_dict`, or under `client.` and `server.`.
 
-    The metadata has `step` and, if it is known, `is_exact`.
+    The metadata has `step` and, if it is known, `is_exact`. `converted_by` names an `export_state_dict` that
+    has changed values under the halves' keys, so that the file cannot pass for their weights.
     """
-    metadata = {"step": step} | ({} if is_exact is None else {"is_exact": is_exact})
+    metadata: dict[str, object] = {"step": step}
+    metadata |= {} if is_exact is None else {"is_exact": is_exact}
     with convert_task_errors("export_state_dict"):
         tensors = _combine_halves(decode_state(state), task)
+        if task and _has_converted_values(task, tensors, state):
+            metadata[CONVERTER_KEY] = get_converter_name(task)
         content = safetensors.torch.save(
             {
                 key: tensor.to_dense().clone(memory_format=torch.contiguous_format)
@@ -60,10 +67,36 @@ def export_weights(
     write_file_atomically(path, _sort_metadata(content))
 
 
+def get_converter_name(task: Task) -> str:
+    return f"{task.export_state_dict.__module__}:{task.export_state_dict.__qualname__}"
+
+
+def read_header(content: bytes) -> tuple[dict[str, Any], int]:
+    """Return the header of a valid safetensors file, and its size in bytes."""
+    header_size = int.from_bytes(content[:8], "little")
+    return json.loads(content[8 : 8 + header_size]), header_size
+
+
+def _has_converted_values(task: Task, exported: dict[str, torch.Tensor], state: bytes | memoryview) -> bool:
+    """A cast to another type is no conversion."""
+    if type(task).export_state_dict is Task.export_state_dict:
+        return False
+    halves = read_state_dicts(state)
+    originals = *halves, prefix_state_dicts(*halves)
+    for key, tensor in exported.items():
+        candidates = [tensors[key].to(tensor.dtype) for tensors in originals if key in tensors]
+        if candidates and _encode_values(tensor) not in map(_encode_values, candidates):
+            return True
+    return False
+
+
+def _encode_values(tensor: torch.Tensor) -> memoryview:
+    return encode_tensor(tensor.to_dense())
+
+
 def _sort_metadata(content: bytes) -> bytes:
     """safetensors writes the metadata in a random order, so equal weights would give different files."""
-    header_size = int.from_bytes(content[:8], "little")
-    header = json.loads(content[8 : 8 + header_size])
+    header, header_size = read_header(content)
     header["__metadata__"] = dict(sorted(header["__metadata__"].items()))
     encoded_header = json.dumps(header, ensure_ascii=False, separators=(",", ":")).encode().ljust(header_size)
     assert len(encoded_header) == header_size

@@ -1,9 +1,12 @@
 """Loads `--initial-weights` into the two halves."""
 
+import json
+
 import safetensors.torch
 import torch
 
 from gpsl.errors import TaskError
+from gpsl.model.export import CONVERTER_KEY, get_converter_name, read_header
 from gpsl.model.loading import convert_task_errors
 from gpsl.model.splitting.model_part import list_aliases
 from gpsl.model.state.module_state import load_state_dict
@@ -19,6 +22,13 @@ _FileKeys = list[dict[str, str]]
 def load_weights_file(content: bytes, task: Task, *models: torch.nn.Module) -> None:
     """Load a safetensors file with prefixed keys, the halves' own keys, or the Task's exported keys."""
     tensors = safetensors.torch.load(content)
+    if (read_header(content)[0].get("__metadata__") or {}).get(CONVERTER_KEY) == json.dumps(
+        get_converter_name(task)
+    ):
+        raise TaskError(
+            "this Task's export_state_dict has converted the file's values, so they are not the weights of "
+            "its halves; use a file from `gpsl export --prefixed`"
+        )
     # The states of 0.2.0 have an untrained copy of each client-side alias in the server half.
     for alias, key in list_aliases(models[0]).items():
         if f"client.{key}" in tensors and tensors.pop(f"server.{alias}", None) is not None:

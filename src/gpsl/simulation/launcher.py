@@ -30,6 +30,7 @@ from gpsl.model.loading import (
 from gpsl.model.splitting.model_part import ModelPart
 from gpsl.processes import count_usable_cores, run_event_loop
 from gpsl.protocol import operator_messages as api
+from gpsl.replica.trainer.state.exporting_task import load_exporting_task
 from gpsl.settings import RunSettings
 from gpsl.simulation.baseline import train_centralized
 from gpsl.simulation.cluster import LaunchOptions, LocalCluster
@@ -97,7 +98,9 @@ def run_simulation(
             logger.info("the run in %s has already finished", output_directory)
             return dict(json.loads(directory.summary.read_text()))
         outcome = run_event_loop(_Launcher(workload, settings, directory, options, display, is_resumed).run())
-        exporting_task = task if isinstance(models[0], ModelPart) else None
+        exporting_task = (
+            load_exporting_task(settings, outcome.state) if isinstance(models[0], ModelPart) else None
+        )
         export_weights(
             outcome.state, outcome.run.committed_steps, directory.model, exporting_task, outcome.is_exact
         )

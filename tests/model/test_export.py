@@ -1,0 +1,66 @@
+"""`export_state_dict` sees the committed Task, and a file that it has converted is no initial weights."""
+
+import pytest
+import safetensors.torch
+import torch
+
+from gpsl.errors import TaskError
+from gpsl.model.export import export_weights
+from gpsl.model.loading import load_task
+from gpsl.model.task import prefix_state_dicts
+from gpsl.replica.trainer.state.exporting_task import load_exporting_task
+from gpsl.replica.trainer.state.halves import SplitModel
+from tests.replica.trainer.test_trainer import CPU, STEP_COUNT, SplitRun
+from tests.training.tasks import ConfigurableTask
+
+
+class CountingTask(ConfigurableTask):
+    def __init__(self):
+        super().__init__()
+        self.step_count, self.total = 0, torch.zeros(())
+
+    def build_server_model(self):
+        self.server_model = super().build_server_model()
+        return self.server_model
+
+    def compute_loss(self, outputs, labels):
+        self.step_count += 1
+        self.total += 2
+        return super().compute_loss(outputs, labels)
+
+    def export_state_dict(self, client_state, server_state):
+        counters = {"steps": torch.tensor(self.step_count), "total": self.total}
+        return counters | {f"server.{key}": value for key, value in self.server_model.state_dict().items()}
+
+
+class ConvertingTask(ConfigurableTask):
+    def export_state_dict(self, client_state, server_state):
+        tensors = prefix_state_dicts(client_state, server_state)
+        for tensor in tensors.values() if self.config["scale"] != 1 else ():
+            tensor *= self.config["scale"]
+        return {key: tensor.half() for key, tensor in tensors.items()}
+
+
+def train_and_export(config, task_name, path):
+    run = SplitRun(config, task_name=f"{__name__}:{task_name}")
+    weights = run.train_windows()
+    export_weights(run.state, 0, path, load_exporting_task(run.settings, run.state))
+    return run, weights
+
+
+def test_export_reads_the_committed_attributes_and_modules(tmp_path):
+    _, weights = train_and_export({}, "CountingTask", tmp_path / "weights")
+    exported = safetensors.torch.load_file(tmp_path / "weights")
+    assert (exported.pop("steps"), exported.pop("total")) == (STEP_COUNT, 2 * STEP_COUNT)
+    assert exported and all(tensor.equal(weights[key]) for key, tensor in exported.items())
+
+
+def test_only_the_task_that_has_converted_a_file_refuses_it(tmp_path):
+    def load_weights(settings):
+        SplitModel(load_task(settings), 1, CPU).load_initial_weights((tmp_path / "weights").read_bytes())
+
+    load_weights(train_and_export({"scale": 1}, "ConvertingTask", tmp_path / "weights")[0].settings)
+    run, _ = train_and_export({"scale": 2}, "ConvertingTask", tmp_path / "weights")
+    with pytest.raises(TaskError, match="--prefixed"):
+        load_weights(run.settings)
+    load_weights(SplitRun({}).settings)
