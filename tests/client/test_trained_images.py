@@ -159,3 +159,48 @@ def test_only_the_windows_of_the_evaluated_steps_count(tmp_path):
     clinic.commit_step()
     assert clinic.run_evaluation() == list(range(15, 20))
     assert clinic.run_evaluation(step=2) == list(range(10, 20))
+
+
+def corrupt_digests(clinic, offset):
+    path = clinic.state_directory / TRAINED_IMAGES_DIRECTORY_NAME / bytes(16).hex()
+    content = bytearray(path.read_bytes())
+    content[offset] ^= 1
+    path.write_bytes(content)
+    return path
+
+
+@pytest.mark.parametrize("event", ["none", "restart", "second run", "deletion"])
+@pytest.mark.parametrize("offset", [2, 40])
+def test_copies_are_skipped_after_the_digest_file_is_damaged(tmp_path, offset, event, caplog):
+    clinic = Clinic(tmp_path)
+    clinic.open_epoch(NumberedImages(tmp_path / "a", range(10)), NumberedImages(tmp_path / "b", range(8, 12)))
+    clinic.commit_step()
+    path = corrupt_digests(clinic, offset)
+    if event == "restart":
+        clinic.restart_client()
+    elif event == "second run":
+        clinic.start_run(has_initial_weights=True)
+        clinic.open_epoch()
+    elif event == "deletion":
+        path.unlink()
+    assert clinic.run_evaluation() == [10, 11] and str(path) in caplog.text
+    corrupt_digests(clinic, -1)
+    assert clinic.run_evaluation() == [10, 11]
+
+
+def test_moved_image_is_skipped_if_its_digest_is_corrupt(tmp_path):
+    clinic = Clinic(tmp_path)
+    clinic.run_epoch(NumberedImages(tmp_path / "a", range(10)), None)
+    corrupt_digests(clinic, 40)
+    validation = NumberedImages(tmp_path / "b", range(9, 12), "moved-{}.png")
+    assert clinic.run_epoch(NumberedImages(tmp_path / "a", range(9)), validation) == []
+
+
+@pytest.mark.xfail(strict=True, reason="nothing else records that the file has existed")
+def test_copies_are_skipped_after_a_stopped_client_has_lost_its_digests(tmp_path):
+    clinic = Clinic(tmp_path)
+    clinic.open_epoch(NumberedImages(tmp_path / "a", range(10)), NumberedImages(tmp_path / "b", range(8, 12)))
+    clinic.commit_step()
+    next((clinic.state_directory / TRAINED_IMAGES_DIRECTORY_NAME).iterdir()).unlink()
+    clinic.restart_client()
+    assert clinic.run_evaluation() == [10, 11]

@@ -178,8 +178,14 @@ class SplitStore:
             (summary and summary.run_id == self._run_id) or self._read_former_split(self._run_name)
         )
 
-    def restore_lost_images(self) -> bool:
+    def restore_lost_images(self, context: SplitContext) -> bool:
         """Decode the training images whose digests are lost. Return whether copies can now be identified."""
+        if gap_ids := self.trained_images.find_gaps(self.list_source_runs(context)):
+            training, history = self._load_last_training_dataset(), self.find_history(context)
+            keys = self._list_row_keys(training).tolist()
+            if not keys or (history and not history.has_only_grown(self.list_split(training).training)):
+                return False  # The gaps may have had the digests of the removed samples.
+            self.trained_images.replace_gaps(gap_ids, keys)
         if not self.trained_images.lost_keys:
             return True
         return self._decode_lost_images(open_reader(self._source, self._load_last_training_dataset()))

@@ -28,8 +28,9 @@ _SKIP_REASON = (
     f"training sample may have been removed; if they are other samples, {ERROR_HINT}"
 )
 _LOST_DIGESTS_REASON = (
-    "they may be copies of trained images, whose digests are missing after a state loss or an upgrade and "
-    "cannot be recomputed within departure_timeout_s; continue training, which restores them within an epoch"
+    "they may be copies of trained images, whose digests are missing after a state loss, a corrupt file or "
+    "an upgrade and cannot be recomputed now; restore any removed training images and continue training, "
+    "which restores the digests within an epoch"
 )
 
 
@@ -52,7 +53,7 @@ class ValidationFilter:
         elif store.has_lost_history(context):  # The digests of the trained images are lost with it.
             self._set_history(None)
         with convert_task_errors("comparing the validation and training datasets"):
-            self.can_identify_copies = store.restore_lost_images()
+            self.can_identify_copies = store.restore_lost_images(context)
 
     @property
     def skip_reason(self) -> str:
