@@ -13,3 +13,5 @@ Entries whose commit a follower has not learned count as present if their chain 
 **Tests.** `tests/deployment/test_recovery_override.py`.
 
 **Cost (not measured).** The command waits until each recovering replica has run for 10 s. A client reads two links of each stored run when it connects. The protocol gains one field of `Hello` and one operator request.
+
+**Failed attempt.** The first version counted every log that the operator reaches. If only the peer link is cut, that replica's log hid the loss. Only the logs that the overridden replica reaches count now.

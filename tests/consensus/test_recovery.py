@@ -25,7 +25,7 @@ def test_a_wiped_replica_and_a_lagging_one_never_form_a_majority():
     assert len(cluster.checker.leader_names) == 1
     status = cluster.get_status(1)
     assert status.role == "recovering"
-    assert "waiting for replica 0," in status.problem
+    assert "waiting for replica 0," in status.problem and status.unreachable_ids == (0,)
     assert "gpsl coordinator override-recovery --replica 1" in status.problem
     cluster.wait_for_payloads([b"committed"])
 

@@ -104,13 +104,13 @@ def override_recovery(
     reports = run_event_loop(collect_evidence(operator))
     client_count = len({name for report in reports for name in report.client_heads})
     print_lines(f"Clients that have reported their last commit: {client_count}.")
-    losses = find_proven_losses(reports) if any(report.is_recovering for report in reports) else []
+    losses = find_proven_losses(reports, replica)
     loss_id = ",".join(loss.loss_id for loss in losses)
     loss_description = "; ".join(loss.description for loss in losses)
     if losses and accepted_loss_id != loss_id:
         raise GpslError(
-            f"the override would discard {loss_description}. Start the replica that has them. If it is lost "
-            f"for good, repeat this command with `--accept-loss {loss_id}`"
+            f"the override would discard {loss_description}. Start or reconnect the replica that has them. "
+            f"If it is lost for good, repeat this command with `--accept-loss {loss_id}`"
         )
     try:
         run_event_loop(operator.call_replica(replica, api.OverrideRecovery(loss_description)))

@@ -150,6 +150,8 @@ class ConsensusStatus(Message):
     """More than `Limits.max_unapplied_entries` committed entries have yet to be delivered."""
     gap_commit_index: int = 0
     """While the log has a gap, the highest commit index that this replica has recorded."""
+    unreachable_ids: tuple[int, ...] = ()
+    """The peers that the recovery waits for, and that an override would ignore."""
 
     @property
     def is_current(self) -> bool:

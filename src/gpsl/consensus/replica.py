@@ -266,7 +266,9 @@ class Replica:
                 return ConsensusStatus("leader", raft.term, raft.leader_id, problem)
             return ConsensusStatus("candidate", raft.term, None, problem, is_replaying=is_replaying)
         if raft.recovery is not None:
-            return ConsensusStatus("recovering", raft.term, raft.leader_id, problem, raft.has_diverged)
+            status = ConsensusStatus("recovering", raft.term, raft.leader_id, problem, raft.has_diverged)
+            status.unreachable_ids = tuple(raft.recovery.list_awaited_ids())
+            return status
         if raft.is_candidate():
             return ConsensusStatus("candidate", raft.term, raft.leader_id, problem, is_replaying=is_replaying)
         return ConsensusStatus("follower", raft.term, raft.leader_id, problem, is_replaying=is_replaying)

@@ -5,6 +5,7 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 from gpsl.deployment.operator import Operator
+from gpsl.errors import GpslError
 from gpsl.protocol import operator_messages as api
 from gpsl.protocol.chain_messages import ChainHead
 
@@ -34,23 +35,32 @@ async def collect_evidence(operator: Operator) -> list[api.CommitEvidence]:
         await asyncio.sleep(POLL_INTERVAL_S)
 
 
-def find_proven_losses(reports: Sequence[api.CommitEvidence]) -> list[ProvenLoss]:
-    logs = [report.log for report in reports]
+def find_proven_losses(reports: Sequence[api.CommitEvidence], replica_id: int) -> list[ProvenLoss]:
+    """Return those of an override of `replica_id`. A log that only the operator reaches is lost too."""
+    overridden = next((report for report in reports if report.replica_id == replica_id), None)
+    if overridden is None:
+        raise GpslError(f"replica {replica_id} is unreachable")
+    if not overridden.is_recovering:
+        return []
+    logs = [report.log for report in reports if report.replica_id not in overridden.unreachable_ids]
     lost_heads: dict[bytes, list[tuple[int, str]]] = {}
     for report in reports:
-        for name, head in report.client_heads.items():
+        heads_by_host = {f"client {name!r}": head for name, head in report.client_heads.items()}
+        if report.own_head:
+            heads_by_host[f"replica {report.replica_id}"] = report.own_head
+        for host, head in heads_by_host.items():
             if not any(_has_head(log, head) for log in logs):
-                lost_heads.setdefault(head.run_id, []).append((head.step_count, name))
+                lost_heads.setdefault(head.run_id, []).append((head.step_count, host))
     losses = []
     for run_id, heads in sorted(lost_heads.items()):
-        last_step, name = max(heads)
+        last_step, host = max(heads)
         first_step = max(log.logged_steps.get(run_id, 0) for log in logs) + 1
         if first_step > last_step:  # The logs have other, uncommitted entries for these steps.
             first_step = max(log.committed_steps.get(run_id, 0) for log in logs) + 1
         losses.append(
             ProvenLoss(
                 f"{run_id.hex()[:8]}:{first_step}-{last_step}",
-                f"steps {first_step} to {last_step} of run {run_id.hex()}, which client {name!r} has seen",
+                f"steps {first_step} to {last_step} of run {run_id.hex()}, which {host} has seen",
             )
         )
     first_index = max((log.last_index for log in logs), default=0) + 1

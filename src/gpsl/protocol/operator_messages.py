@@ -245,6 +245,7 @@ class LogContents(msgspec.Struct):
 
 
 class CommitEvidence(Message, tag="CommitEvidence"):
+    replica_id: int
     log: LogContents
     commit_index: int
     """The highest that the replica knows of. It exceeds `log.last_index` if records are damaged."""
@@ -252,6 +253,10 @@ class CommitEvidence(Message, tag="CommitEvidence"):
     """By name, from each client's last connection to this replica's process."""
     uptime_s: float
     is_recovering: bool
+    own_head: ChainHead | None = None
+    """The last link that the replica has applied."""
+    unreachable_ids: tuple[int, ...] = ()
+    """The peers that an override of this replica would ignore."""
 
 
 class ReadLedger(Message, tag="ReadLedger"):

@@ -156,8 +156,7 @@ class Recovery:
                 f"{self._log.corruption}, and the log names no other voter. Unless a replica that is being "
                 "added has a copy, restore this cluster's directory from a backup"
             )
-        unreachable_ids = self._get_unreachable_ids()
-        if not unreachable_ids or self.is_overridden or self.rejoin_position is not None:
+        if not (unreachable_ids := self.list_awaited_ids()):
             return "catching up with the other replicas' log and blobs"
         names = " and ".join(f"replica {peer_id}" for peer_id in unreachable_ids)
         return (
@@ -166,6 +165,10 @@ class Recovery:
             f"entries. Start it, or run `gpsl coordinator override-recovery --replica {self._replica_id}`, "
             "which can lose committed entries if this disk was wiped or restored"
         )
+
+    def list_awaited_ids(self) -> list[int]:
+        """Return the unreachable peers without which the recovery cannot end."""
+        return [] if self.is_overridden or self.rejoin_position is not None else self._get_unreachable_ids()
 
     def get_required_ids(self) -> set[int]:
         """Return the peers that must answer: all, or after an override the reachable ones."""

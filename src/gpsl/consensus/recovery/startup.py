@@ -128,6 +128,8 @@ class Startup:
             self._problem = problem
             status = ConsensusStatus("recovering", 0, None, problem, problem == DIVERGENCE_PROBLEM)
             status.gap_commit_index = self._gap.commit_index if self._gap else 0
+            peer_ids = (self._gap.replicas if self._gap else self._committed_replicas).get_polled_ids()
+            status.unreachable_ids = tuple(sorted(peer_ids - {self._replica_id, *self._sender_ids}))
             self._application.send_output(status)
 
     def _continue_loading(self) -> None:

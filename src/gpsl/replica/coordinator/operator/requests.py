@@ -190,14 +190,21 @@ class OperatorRequests:
 
     def _collect_evidence(self) -> api.CommitEvidence:
         state, consensus_status = self._replica.state, self._replica.consensus_status
-        if consensus_status.has_diverged:  # No other replica will copy its log.
-            log, commit_index = api.LogContents(), 0
-        else:
-            log = summarize_log(state, self._environment)
-            commit_index = max(state.applied_index, consensus_status.gap_commit_index)
-        uptime_s = self._environment.get_time() - self._start_time
-        is_recovering = consensus_status.role == "recovering"
-        return api.CommitEvidence(log, commit_index, dict(self.client_heads), uptime_s, is_recovering)
+        evidence = api.CommitEvidence(
+            self._replica.replica_id,
+            api.LogContents(),
+            0,
+            dict(self.client_heads),
+            self._environment.get_time() - self._start_time,
+            consensus_status.role == "recovering",
+            unreachable_ids=consensus_status.unreachable_ids,
+        )
+        if not consensus_status.has_diverged:  # Otherwise no replica will copy its log.
+            evidence.log = summarize_log(state, self._environment)
+            evidence.commit_index = max(state.applied_index, consensus_status.gap_commit_index)
+            if run := state.run:
+                evidence.own_head = ChainHead(run.run_id, run.step_count, run.chain_hash)
+        return evidence
 
     def _read_ledger(self, request: api.ReadLedger) -> api.LedgerPage:
         """A failed read starts a repair. Meanwhile the operator reads from another replica."""
