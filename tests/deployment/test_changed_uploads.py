@@ -1,10 +1,13 @@
 """A clinic withdraws an image and corrects a label after it has uploaded both."""
 
+import json
+
 import pytest
 
+from gpsl.client.validation.upload_checksums import FILE_NAME
 from gpsl.sampling import build_sample_order
 from tests.cli.harness import Deployment, run_gpsl, wait_until
-from tests.cli.image_task import write_clinic, write_labels
+from tests.cli.image_task import load_images, write_clinic, write_labels
 from tests.deployment.test_guide import are_equal, audit_records, export_weights
 
 TASK_NAME = "tests.cli.image_task:FrozenImageTask"
@@ -70,3 +73,27 @@ def test_stored_rows_follow_a_deleted_file_and_a_corrected_label(tmp_path):
         weights = export_weights(deployment)
         start_run("--wait")
         assert are_equal(export_weights(deployment), weights)
+
+
+@pytest.mark.slow
+def test_final_evaluation_omits_a_validation_image_that_was_deleted_after_its_upload(tmp_path):
+    with Deployment(tmp_path, 1, ["North", "South"]) as deployment:
+        directory = deployment.get_data_directory("North")
+        write_clinic(directory, 40, 6, seed=0)
+        write_clinic(deployment.get_data_directory("South"), 40, 4, seed=1)
+        deployment.start_replica(0)
+        deployment.start_client("North", "--task", TASK_NAME)
+        deployment.wait_for_leader()
+        settings = f"--set=training.task={TASK_NAME}", "--set=training.max_prefetch_bytes=10000000"
+        deployment.run_operator("run", "start", deployment.cluster_file, *settings)
+
+        (checksums_path,) = wait_until(lambda: list(tmp_path.glob(f"state/North/records/*/{FILE_NAME}")))
+        deployment.terminate_nodes("North")
+        checksums = checksums_path.read_bytes()
+        (directory / load_images(directory, "validation.csv").sample_ids[5]).unlink()
+        deployment.start_client("North", "--task", TASK_NAME)
+        wait_until(lambda: checksums_path.read_bytes() != checksums)
+        deployment.start_client("South", "--task", TASK_NAME)
+        deployment.run_operator("run", "wait")
+        result = json.loads(deployment.run_operator("run", "metrics", "--json").stdout)
+        assert [client["sample_count"] for client in result["clients"]] == [5, 4]
