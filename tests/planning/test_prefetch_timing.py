@@ -125,3 +125,12 @@ def test_first_epoch_waits_for_an_inventory_from_each_shift():
     ]
     actual = estimate_time(TRAINED * 1024, shifts, step_s=1, startup_s=5)
     assert (actual.startup_s, actual.train_s) == pytest.approx((204, 204 + 1024))
+
+
+def test_shortened_run_counts_the_traffic_of_a_client_that_it_never_draws(monkeypatch):
+    monkeypatch.setattr(timing, "MAX_SIMULATED_WINDOWS", 20)
+    document = {"training": {"batch_size": 10}, "population": {"sample_counts": [10, 99_990]}}
+    costs = Costs(activation_bytes=1, weight_gradient_bytes=100, activation_gradient_bytes=2, weight_bytes=10)
+    actual = estimate_run(msgspec.convert(document, Workload), TRAINED * 10_000, costs)
+    assert actual.upload_bytes == pytest.approx([1010, 99_990 + 10**6], rel=0.01)
+    assert actual.download_bytes == pytest.approx([120, 2 * 99_990 + 10**5], rel=0.01)

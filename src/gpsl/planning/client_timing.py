@@ -67,8 +67,8 @@ class Clients:
         scheduled_s: float = 0.0,
     ) -> Floats:
         """Return when each reply arrives. A shared processor would end the work at `scheduled_s`."""
-        self.download_bytes[clients] += weight * request_bytes
-        self.upload_bytes[clients] += weight * reply_bytes
+        self.download_bytes[clients] += request_bytes
+        self.upload_bytes[clients] += reply_bytes
         delays_s = self._delays_s[clients]
         download_s = request_bytes * self._download_s_per_byte[clients]
         upload_s = reply_bytes * self._upload_s_per_byte[clients]

@@ -8,6 +8,7 @@ import dataclasses
 import functools
 import heapq
 import itertools
+from collections import Counter
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from typing import NamedTuple
@@ -208,6 +209,7 @@ class _Simulation:
         while self._events:
             time_s, window, start_phase = heapq.heappop(self._events)
             start_phase(time_s, window)
+        self._add_omitted_traffic()
         clients = self._clients
         resources = {
             "the trainer": self._trainer,
@@ -231,6 +233,17 @@ class _Simulation:
             blocked_s and blocked_s * train_s / simulated_s,
             count_dropped_samples(clients.outages.removals, self._commit_times_s, rows, self._pool_size),
         )
+
+    def _add_omitted_traffic(self) -> None:
+        """Add its expectation. Scaling would give a small client that no simulated window has drawn none."""
+        costs, clients = self._costs, self._clients
+        for (plan, weight), count in Counter(self._windows).items():
+            row_count, omitted_count = plan.step_count * self._batch_size, (weight - 1) * count
+            rows = omitted_count * row_count * clients.shares
+            updates = plan.trains_client * omitted_count * (1 - (1 - clients.shares) ** row_count)
+            clients.upload_bytes += rows * costs.activation_bytes + updates * costs.weight_gradient_bytes
+            gradient_bytes = plan.trains_client * costs.activation_gradient_bytes
+            clients.download_bytes += rows * gradient_bytes + updates * costs.weight_bytes
 
     def _schedule_phase(self, time_s: float, window: int, start_phase: Callable[[float, int], None]) -> None:
         heapq.heappush(self._events, (time_s, window, start_phase))
