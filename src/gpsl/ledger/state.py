@@ -51,6 +51,8 @@ class PastRun(msgspec.Struct, frozen=True):
     """Its references beside those of `checkpoints`."""
     is_deleted: bool = False
     max_sample_counts: dict[int, int] = {}
+    samples_digest: bytes = b""
+    """As in `RunState`."""
 
 
 class ClusterState(msgspec.Struct):
@@ -72,6 +74,9 @@ class ClusterState(msgspec.Struct):
     """By id, those of the latest training runs. The evaluation of an export begins with its run's."""
     suspended_run: RunState | None = None
     """The last training run, while only evaluations have followed it. `past_runs` has its blob references."""
+    withdrawn_results: dict[bytes, int] = {}
+    """The per-sample results that the leader must delete, by digest, and their client that has forbidden row
+    storage. `RecordPolicy` cannot release them, because its entries before format 7 did not."""
 
     def apply_command(self, command: commands.Command, payload: bytes) -> Effects:
         if isinstance(command, commands.RequestedCommand) and command.request_id:
@@ -85,7 +90,11 @@ class ClusterState(msgspec.Struct):
                 for client, serial in command.certificates:
                     self.clients[client].expiries[serial] = command.expires_at
             case commands.RecordPolicy():
+                if self.allows_row_storage(command.client) and not command.policy.allows_row_storage:
+                    self._withdraw_sample_results(command.client)
                 self.clients[command.client].policy = command.policy
+            case commands.DeleteSampleResults():
+                return Effects(tuple(self._delete_sample_results()))
             case commands.RestoreRevocations():
                 self._restore_revocations(command.revocations)
             case commands.RevokeCertificates():
@@ -253,6 +262,36 @@ class ClusterState(msgspec.Struct):
                     past, checkpoints=[], other_blobs=(), is_deleted=True
                 )
 
+    def _withdraw_sample_results(self, client: int) -> None:
+        for run in filter(None, (self.run, *self.past_runs)):
+            if run.samples_digest and not (
+                run.evaluation and all(result.client != client for result in run.evaluation.clients)
+            ):
+                self.withdrawn_results[run.samples_digest] = client
+
+    def _delete_sample_results(self) -> Iterator[bytes]:
+        """Yield the released blobs. `past_runs` has the reference of the suspended run."""
+        if self.run and self.run.samples_digest in self.withdrawn_results:
+            yield self.run.samples_digest
+        for run in filter(None, (self.run, self.suspended_run)):
+            if run.samples_digest in self.withdrawn_results:
+                run.evaluation, run.samples_digest = self._remove_sample_results(run), b""
+        for index, past in enumerate(self.past_runs):
+            if past.samples_digest in self.withdrawn_results and not past.is_deleted:
+                yield past.samples_digest
+                blobs = tuple(digest for digest in past.other_blobs if digest != past.samples_digest)
+                self.past_runs[index] = msgspec.structs.replace(
+                    past, evaluation=self._remove_sample_results(past), other_blobs=blobs, samples_digest=b""
+                )
+        self.withdrawn_results = {}
+
+    def _remove_sample_results(self, run: RunState | PastRun) -> commands.RecordEvaluation | None:
+        name = self.clients[self.withdrawn_results[run.samples_digest]].name
+        problem = f"they were deleted when client {name!r} forbade row storage; `gpsl evaluate` its export"
+        return run.evaluation and msgspec.structs.replace(
+            run.evaluation, samples_digest=b"", samples_problem=problem
+        )
+
     def _revoke_serials(self, client: int, serials: list[int], payload: bytes) -> None:
         entry, digest = self.clients[client], hashlib.sha256(payload).digest()[:8]
         entry.serials = [serial for serial in entry.serials if serial not in serials]
@@ -326,6 +365,7 @@ def summarize_run(run: RunState) -> PastRun:
         run.step_count,
         is_deleted=run.is_deleted,
         max_sample_counts=run.max_sample_counts,
+        samples_digest=run.samples_digest,
     )
 
 

@@ -214,6 +214,8 @@ class History:
         match command:
             case commands.RecordRequest() | commands.RecordExpiry() | commands.RecordPolicy():
                 pass
+            case commands.DeleteSampleResults():
+                pass
             case commands.RegisterClients():
                 for name, _ in command.certificates:
                     self.roster[int(name)] = True

@@ -16,6 +16,7 @@ class QueueChecker:
         self.deleted_ids = set()
         self.reference_counts = Counter()
         self._predecessor_ids = {}
+        self._memory_only_clients = set()
         self._runs = runs
         self._scenario = scenario
 
@@ -41,6 +42,10 @@ class QueueChecker:
                 require(run_id not in self.deleted_ids, f"{run_id} is reopened after its deletion")
             case commands.RecordEvaluation():
                 self._check_sample_results(command, entry)
+            case commands.RecordPolicy(client=client) if command.policy.allows_row_storage:
+                self._memory_only_clients.discard(client)
+            case commands.RecordPolicy(client=client):
+                self._memory_only_clients.add(client)
             case commands.DeleteRun(run_id=run_id):
                 require(run_id not in self.deleted_ids, f"{run_id} is deleted twice")
                 is_current = run_id == next(reversed(self._runs))
@@ -49,8 +54,8 @@ class QueueChecker:
                 self.deleted_ids |= {run_id, self._predecessor_ids.get(run_id, run_id)}
 
     def _check_sample_results(self, command, entry):
-        """The evaluation of a run's last step stores each key of its clients once, and nothing else."""
-        clients = [result.client for result in command.clients]
+        """The evaluation of a run's last step stores each permitted key once, and nothing else."""
+        clients = [c.client for c in command.clients if c.client not in self._memory_only_clients]
         keys = [model.encode_sample_keys(client, model.get_validation_labels(client)) for client in clients]
         digest = hashlib.sha256(b"".join([b"%d" % command.step, *keys])).digest()
         if command.samples_digest or command.step == next(reversed(self._runs.values())).reference.step_count:

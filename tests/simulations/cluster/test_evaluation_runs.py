@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from gpsl.client.policy import ClientPolicy
+from gpsl.errors import TaskError
 from gpsl.ledger import commands
 from gpsl.protocol import operator_messages as api
 from tests.simulations.cluster.faults import ClusterFaultInjector
@@ -90,6 +91,58 @@ def test_evaluation_omits_a_refusing_client_only_on_the_operators_order(tmp_path
     simulation = run_scenario(1, dataclasses.replace(scenario, **FIELDS), AcceptingInjector)
     (result,) = list_commands(simulation, commands.RecordEvaluation)
     assert result.missing_clients == [3] and result.sample_count == 3
+
+
+def test_results_omit_a_client_that_forbids_storage_and_a_stricter_policy_deletes_them(tmp_path):
+    def set_policy(client, allows_row_storage):
+        client.allows_row_storage = allows_row_storage
+        client.kill(resets_connections=True)
+        client.start()
+        simulation.cluster.scheduler.run_for(5.0)
+        simulation.history.check_new_entries()
+        return [simulation.history.queue.reference_counts[result.samples_digest] for result in results]
+
+    class PolicyInjector(FaultlessInjector):
+        def __init__(self, simulation):
+            super().__init__(simulation)
+            simulation.clients[1].allows_row_storage = False
+
+    scenario = build_scenario(tmp_path, replace(SETTINGS.disable_training(), is_evaluation=False))
+    runs = [scenario.runs[0], scenario.runs[0].disable_training()]
+    simulation = run_scenario(
+        1, dataclasses.replace(scenario, runs=runs, is_queued=True, **FIELDS), PolicyInjector
+    )
+    results = list_commands(simulation, commands.RecordEvaluation)
+    assert set_policy(simulation.clients[0], False) == [1, 1]  # It has no validation sample.
+    assert set_policy(simulation.clients[2], False) == [0, 0]
+    state = simulation.cluster.get_leader().process.application.coordinator.state
+    for run in (*state.past_runs, state.run):
+        assert "client '2' forbade row storage" in run.evaluation.samples_problem
+
+
+def test_results_omit_a_client_that_forbids_storage_after_its_reply(tmp_path, monkeypatch):
+    """Client 3 delays the result. The queue's checker compares the stored keys with the policies."""
+    run_validation, changed_clients = HashWorker.run_validation, []
+
+    def restart_client(client, allows_row_storage):
+        client.allows_row_storage = allows_row_storage
+        client.kill(resets_connections=True)
+        client.start()
+
+    def run_and_change_policy(worker, request):
+        simulation = worker._client.simulation
+        if not changed_clients:
+            changed_clients.append(simulation.clients[2])
+            simulation.cluster.scheduler.schedule(1.0, restart_client, simulation.clients[2], False)
+        if worker._index == 3 and not simulation.coverage["entries: RecordPolicy"]:
+            raise TaskError("the validation pass is delayed")
+        return (yield from run_validation(worker, request))
+
+    monkeypatch.setattr(HashWorker, "run_validation", run_and_change_policy)
+    settings = replace(SETTINGS, cluster=replace(SETTINGS.cluster, departure_timeout_s=20.0))
+    scenario = dataclasses.replace(build_scenario(tmp_path, settings.disable_training()), **FIELDS)
+    (result,) = list_commands(run_scenario(1, scenario, FaultlessInjector), commands.RecordEvaluation)
+    assert result.samples_digest and not result.missing_clients
 
 
 def test_evaluation_needs_no_training_sample(tmp_path):

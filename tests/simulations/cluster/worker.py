@@ -31,6 +31,7 @@ class HashWorker:
         self._index = announcement.client_index
         self._seed = announcement.settings.training.get_order_seed()
         self._is_evaluation = announcement.settings.is_evaluation
+        self._allows_row_storage = client.allows_row_storage
         self._orders = {}
         self._uploads = client.uploads[announcement.run_id, client.disk_number]
         self._validation_uploads = client.uploads[announcement.run_id, client.disk_number, "validation"]
@@ -187,7 +188,8 @@ class HashWorker:
         activations = [model.compute_activation(weight, 0, label) for label in labels]
         tensors = model.encode_values(*activations), model.encode_values(*labels)
         reply = wire.ValidationReply(request.evaluation_id, request.first_row, len(all_labels), *tensors)
-        return replace(reply, sample_keys=model.encode_sample_keys(self._index, labels))
+        keys = model.encode_sample_keys(self._index, labels) if self._allows_row_storage else b""
+        return replace(reply, sample_keys=keys)
 
     def _build_part(self, request, ranks):
         client, allocation = self._client, request.allocation

@@ -52,7 +52,7 @@ from gpsl.ledger.commands.epochs import (
     VoidOpening,
     get_sample_counts,
 )
-from gpsl.ledger.commands.evaluation import ClientMetrics, RecordEvaluation
+from gpsl.ledger.commands.evaluation import ClientMetrics, DeleteSampleResults, RecordEvaluation
 from gpsl.ledger.commands.legacy import UNKNOWN_ATTEMPT, RestoreBackward, SkipBackward
 from gpsl.ledger.commands.membership import (
     GUARDED_REASONS,
@@ -112,6 +112,7 @@ __all__ = [
     "DeclaredPolicy",
     "DeferClients",
     "DeleteRun",
+    "DeleteSampleResults",
     "DepartClients",
     "Departure",
     "DepartureReason",

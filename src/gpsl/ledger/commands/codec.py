@@ -27,7 +27,7 @@ from gpsl.ledger.commands.epochs import (
     ReopenEpoch,
     VoidOpening,
 )
-from gpsl.ledger.commands.evaluation import RecordEvaluation
+from gpsl.ledger.commands.evaluation import DeleteSampleResults, RecordEvaluation
 from gpsl.ledger.commands.legacy import RestoreBackward, SkipBackward
 from gpsl.ledger.commands.membership import (
     AcceptInputs,
@@ -106,6 +106,7 @@ Command = (
     | SignPackage
     | StopRun
     | RecordEvaluation
+    | DeleteSampleResults
     | RecordBuild
     | RecordActivity
     | RecordTimers

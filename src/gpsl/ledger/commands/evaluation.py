@@ -34,3 +34,7 @@ class RecordEvaluation(BaseCommand, frozen=True, tag="RecordEvaluation"):
     """Names a `gpsl.ledger.sample_results` blob, which the run's next evaluation or its deletion releases."""
     samples_problem: str = ""
     """Why there is no such blob, although the evaluation is of the last committed step."""
+
+
+class DeleteSampleResults(BaseCommand, frozen=True, tag="DeleteSampleResults"):
+    """Releases the per-sample results that `ClusterState.withdrawn_results` names."""

@@ -91,6 +91,8 @@ class Evaluation:
         self._skipped_counts: Counter[int] = Counter()
         self._skip_reasons: dict[int, str] = {}
         self._emptied_clients: set[int] = set()
+        self._keyed_clients: set[int] = set()
+        """Those whose samples the trainer would store, since their policy allowed it when they replied."""
         self._omitted_clients: set[int] = set()
         self._requested_clients: set[int] = set()
         self._queued_clients: set[int] = set()
@@ -211,6 +213,8 @@ class Evaluation:
             rows, is_first = (reply.activations, reply.labels), client not in self._label_types
             self._label_types[client] = layout.label
             self._discarded_clients.discard(client)
+            if reply.sample_keys and self._allows_disk(client):
+                self._keyed_clients.add(client)
             self._environment.send_to_trainer(
                 trainer.EvaluateRows(
                     self.evaluation_id,
@@ -268,7 +272,9 @@ class Evaluation:
         return None
 
     def is_outdated(self, result: RecordEvaluation) -> bool:
-        """Return whether the membership changed, or the run continued, while the trainer built `result`."""
+        """Return whether the membership or a policy changed, or the run continued, during the evaluation."""
+        if result.samples_digest and not all(map(self._allows_disk, self._keyed_clients)):
+            return True
         return (
             self.is_required
             and not result.error

@@ -8,11 +8,12 @@ Rules:
   client has no session, and none of its connections has the recorded policy.
 - Such a connection may yet be refused. So it never allows row storage, and removes the hours only if it
   cannot get a session.
+- A clinic that forbids row storage later loses its per-sample results, with the rest of their blobs.
 """
 
 from msgspec.structs import replace
 
-from gpsl.ledger.commands import DeclaredPolicy, RecordPolicy
+from gpsl.ledger.commands import DeclaredPolicy, DeleteSampleResults, RecordPolicy
 from gpsl.replica.coordinator.membership.sessions import Sessions
 from gpsl.replica.coordinator.proposer import Proposer
 
@@ -41,6 +42,8 @@ class PolicyRecorder:
     def handle_tick(self, proposer: Proposer | None, sessions: Sessions | None) -> None:
         if proposer is None:
             return
+        if proposer.proposed.withdrawn_results:
+            proposer.propose(DeleteSampleResults())
         for client, policies in self._policies.items():
             if not policies or (sessions is not None and client in sessions):
                 continue
