@@ -115,7 +115,9 @@ class _SingleRunRunner(_LoggingRunner):
         self._packages = None
         if config.policy.task_source != "local":
             authority = Signer(config.credentials).authority
-            self._packages = PackageStore(config.state_directory, authority, config.policy)
+            self._packages = PackageStore(
+                config.state_directory, authority, config.policy, len(config.replicas.target_ids)
+            )
         process_id = state.session_process_id if state else None
         super().__init__(config, resources, dialer, process_id=process_id, packages=self._packages)
         self.needs_restart = asyncio.Event()

@@ -8,9 +8,11 @@ Under the state directory:
     delivered-task/         its files, which each process of the client extracts anew
     approved/PACKAGE_ID     an empty file for each approval
     signing-time            the latest `signed_at_ms` that a replica has announced
+    confirmations.json      see `gpsl.client.package_confirmations`
 
-Only the last two cannot be fetched again. Nothing is downloaded without a valid signature, or with an older
-one than `signing-time`: a replica could otherwise bring back code that the operator has replaced.
+Only `approved/` and `signing-time` cannot be fetched again. Nothing is downloaded without a valid
+signature, or with an older one than `signing-time`: a replica could otherwise bring back code that the
+operator has replaced. A package that the clinic has not approved also needs the other replicas' confirmation.
 """
 
 import contextlib
@@ -22,6 +24,7 @@ from pathlib import Path
 import msgspec
 from cryptography import x509
 
+from gpsl.client.package_confirmations import PackageConfirmations, UnconfirmedPackageError
 from gpsl.client.policy import ClientPolicy, PolicyError
 from gpsl.deployment.packages.archive import TASK_DIRECTORY_NAME, PackageError, install_archive
 from gpsl.deployment.packages.signing import (
@@ -42,7 +45,11 @@ _ARCHIVE_NAME_PATTERN = re.compile(r"[0-9a-f]{64}(\.partial)?")
 class PackageStore:
     """Implements `gpsl.client.connection.protocol.PackageReceiver`."""
 
-    def __init__(self, state_directory: Path, authority: x509.Certificate, policy: ClientPolicy) -> None:
+    def __init__(
+        self, state_directory: Path, authority: x509.Certificate, policy: ClientPolicy, replica_count: int = 1
+    ) -> None:
+        """`replica_count` is that of the client's bundle."""
+        self.confirmations = PackageConfirmations(state_directory, replica_count)
         self.task_directory = state_directory / TASK_DIRECTORY_NAME
         self._directory = state_directory / "package"
         self._settings_path = self._directory / "settings.json"
@@ -169,6 +176,15 @@ class PackageStore:
             raise PolicyError(
                 f"its policy requires the clinic's approval of Task package {package_id}; "
                 "`gpsl package show` on its host describes the package"
+            )
+        assert settings.package
+        if not (
+            os.path.exists(self._approvals_directory / package_id)
+            or self.confirmations.confirm_time(settings.package.signed_at_ms)
+        ):
+            raise UnconfirmedPackageError(
+                f"the other replicas have not confirmed that Task package {package_id} is the latest one; "
+                "check the client's connections to all replicas, or run `gpsl package approve` on its host"
             )
 
     def _get_paths(self, package: TaskPackage) -> tuple[Path, Path]:

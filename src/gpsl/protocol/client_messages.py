@@ -335,11 +335,13 @@ class Problem(Message, tag="Problem"):
 
 
 class Admission(Message, tag="Admission"):
-    """The answer to the `Hello` of a registered client. It is repeated when the replicas change."""
+    """The answer to the `Hello` of a registered client. It is repeated when one of its values changes."""
 
     client_index: int
     replicas: ReplicaSet | None
     """The last committed set."""
+    signed_at_ms: int = 0
+    """The latest signing time among the Task packages of all started runs. 0 while the replica catches up."""
 
 
 class Announcement(Message, tag="Announcement"):

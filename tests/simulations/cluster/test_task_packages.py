@@ -12,6 +12,7 @@ from gpsl.client.package_store import PackageStore
 from gpsl.client.policy import ClientPolicy
 from gpsl.deployment.packages.signing import compute_package_id
 from gpsl.ledger import commands
+from gpsl.protocol import client_messages as wire
 from gpsl.protocol import operator_messages as api
 from gpsl.replica.gateway.package_server import PackageServer
 from gpsl.settings import ClusterSettings, DeclaredRow, RunSettings, TrainingSettings
@@ -20,8 +21,9 @@ from tests.simulations.cluster.faults import ClusterFaultInjector
 from tests.simulations.cluster.outages import draw_outage_scenario
 from tests.simulations.cluster.replica import ReplicaApplication
 from tests.simulations.cluster.scenario import draw_scenario
-from tests.simulations.cluster.simulation import run_scenario
+from tests.simulations.cluster.simulation import Simulation, run_scenario
 from tests.simulations.cluster.test_liveness import disable_logging  # noqa: F401
+from tests.simulations.cluster.transport import Endpoint
 
 ARCHIVE = random.Random(0).randbytes(100)
 SETTINGS = RunSettings(
@@ -36,7 +38,9 @@ def add_package(scenario, directory, archive=ARCHIVE, last_policy=None):
     def open_package_store(client):
         policy = last_policy if client.index == len(scenario.sample_counts) - 1 else None
         state_directory = directory / f"{client.name}-{client.disk_number}"
-        return PackageStore(state_directory, AUTHORITY, policy or ClientPolicy("signed"))
+        return PackageStore(
+            state_directory, AUTHORITY, policy or ClientPolicy("signed"), scenario.replica_count
+        )
 
     runs = [sign_settings(directory, run, archive, DeclaredRow("row", 2)) for run in scenario.runs]
     return dataclasses.replace(scenario, runs=runs, archive=archive, open_package_store=open_package_store)
@@ -132,6 +136,47 @@ def test_refusing_client_departs_with_its_reason(tmp_path, policy, reason):
     records = run_without_faults(build_scenario(tmp_path, last_policy=policy), (15.0, accept_loss))
     (departure,) = list_departures(records)
     assert departure.client == 3 and reason in departure.detail
+
+
+def test_wiped_client_refuses_the_earlier_package_that_one_replica_announces(tmp_path, monkeypatch):
+    """Between two runs, client 3 loses its disk. The leader then gives it the first run's package again."""
+    scenario, send, problems = build_scenario(tmp_path), Endpoint.send, []
+    earlier = scenario.runs[0]
+    scenario.runs.append(sign_settings(tmp_path, replace(earlier, task={"cut": 2}), ARCHIVE, signed_at_ms=2))
+    simulations = []
+
+    def replay_package(endpoint, *messages):
+        for message in messages:
+            is_for_victim = getattr(message, "client_index", None) == 3 and simulations
+            is_from_leader = is_for_victim and endpoint in get_leader_application()._endpoints
+            if is_from_leader and isinstance(message, wire.Admission):
+                message = replace(message, signed_at_ms=earlier.package.signed_at_ms)
+            elif is_from_leader and isinstance(message, wire.Announcement):
+                message = replace(message, settings=replace(earlier, training=message.settings.training))
+            send(endpoint, message)
+
+    def get_leader_application():
+        return simulations[0].cluster.get_leader().process.application
+
+    def wipe_client(simulation):
+        assert simulation.history.run.is_finished and len(simulation.history.runs) == 1
+        simulations.append(simulation)
+        (client := simulation.clients[3]).kill(resets_connections=True)
+        client.disk_number += 1
+        client.start()
+        start_run(simulation, 1)
+
+    def end_replay(simulation):
+        problems.append(simulation._status.leader.client_problems["3"])
+        assert not simulation.history.run.link_entries
+        simulations.clear()
+        simulation.cluster.get_leader().crash_and_restart()
+
+    start_run = Simulation._start_run
+    monkeypatch.setattr(Simulation, "_start_run", lambda self, index: index or start_run(self, index))
+    monkeypatch.setattr(Endpoint, "send", replay_package)
+    assert not list_departures(run_without_faults(scenario, (10.0, wipe_client), (20.0, end_replay)))
+    assert "the other replicas have not confirmed" in problems[0]
 
 
 def test_drop_guard_holds_the_run_until_the_clinic_approves(tmp_path):

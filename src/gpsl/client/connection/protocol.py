@@ -27,6 +27,7 @@ from gpsl.client.connection.chain import ClientChain
 from gpsl.client.connection.uploads import UploadQueue
 from gpsl.client.datasets.sample_errors import describe_kind, iterate_causes
 from gpsl.client.datasets.sample_list import SampleListChangedError
+from gpsl.client.package_confirmations import PackageConfirmations, UnconfirmedPackageError
 from gpsl.client.policy import PolicyError
 from gpsl.errors import SAMPLE_LIST_CHANGED, ConfigurationError, DataError, DatasetLoadError, GpslError
 from gpsl.ledger.chain import ChainError
@@ -114,6 +115,8 @@ class Worker(Protocol):
 
 
 class PackageReceiver(Protocol):
+    confirmations: PackageConfirmations
+
     def request_package(self, settings: RunSettings) -> PackageRequest | None: ...
     def add_part(self, part: PackagePart) -> bool: ...
 
@@ -154,6 +157,8 @@ class ClientProtocol:
         self._packages = packages
         self._reported_download_bytes: int | None = None
         """The connection's received bytes at the last `PackageProgress`. None outside a download."""
+        self._awaited_confirmation: UnconfirmedPackageError | None = None
+        """Why the client has not joined `leader` yet. It counts as a failure only at the next heartbeat."""
         self._neighbor_keys: dict[int, MaskingKey] = {}
         self._announcements: dict[int, wire.Announcement] = {}
         self._connection_times: dict[int, float] = {}
@@ -222,6 +227,9 @@ class ClientProtocol:
         if self._has_failed and self._announcements:
             self._has_failed = False
             self._environment.reconnect(max(self._announcements, key=lambda r: self._announcements[r].term))
+        elif error := self._awaited_confirmation:
+            self._handle_failure(error)
+            self._awaited_confirmation = error
 
     def handle_message(self, replica: int, message: wire.GatewayMessage) -> None:
         try:
@@ -236,6 +244,12 @@ class ClientProtocol:
                 if isinstance(message, wire.UploadGrant) and (part := self.uploads.take_part(message)):
                     self._send(part)
                 self._environment.send(replica, wire.Pong(self._environment.was_recently_blocked()))
+            elif isinstance(message, wire.Admission) and self._packages:
+                self._packages.confirmations.add_report(replica, message)
+                if self._awaited_confirmation and self._has_failed:
+                    self.handle_heartbeat_timer()
+                elif self._awaited_confirmation and self.leader is not None:
+                    self._join_leader(self.leader, self._announcements[self.leader])
             elif isinstance(message, wire.Padding):
                 self._environment.send(replica, message)
             elif isinstance(message, wire.Probe):
@@ -286,7 +300,12 @@ class ClientProtocol:
         self.announcement = announcement
         if self._worker is None:
             packages = None if self._is_leaving else self._packages
-            if packages and (request := packages.request_package(announcement.settings)):
+            try:
+                request = packages.request_package(announcement.settings) if packages else None
+            except UnconfirmedPackageError as error:  # The followers learn of a run just after the leader.
+                self._has_failed, self._awaited_confirmation = False, error
+                return
+            if request:
                 self._has_failed, self._reported_download_bytes = False, 0
                 self._send(request)
                 return
@@ -579,7 +598,7 @@ class ClientProtocol:
         self._work.clear()
         if not keeps_session:
             self._discard_count, self._unfinished_recheck = self._discard_count + 1, None
-            self._reported_download_bytes = None
+            self._reported_download_bytes = self._awaited_confirmation = None
         for message in self.uploads.cancel_uploads(keeps_session):
             self._send(message)
 

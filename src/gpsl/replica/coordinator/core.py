@@ -12,6 +12,7 @@ import msgspec
 
 from gpsl.consensus import interface as consensus
 from gpsl.consensus.replica_set import ReplicaSet
+from gpsl.deployment.packages.signing import get_latest_signing_time_ms
 from gpsl.ledger import commands
 from gpsl.ledger.state import ClusterState
 from gpsl.protocol import operator_messages as api
@@ -227,6 +228,8 @@ class Coordinator:
             replicas = self.replicas if self._has_recovered else None
             roster = local.Roster(clients, settings.cluster.departure_timeout_s, replicas, revocations)
             roster.is_current = self.consensus_status.is_current
+            runs = filter(None, (run, *self.state.past_runs) if roster.is_current else ())
+            roster.signed_at_ms = get_latest_signing_time_ms(started.settings for started in runs)
             broadcast_command(self._environment, roster)
             self.certificates.store_revocations(revocations)
         if run and run.run_id != self.task.run_id:
@@ -407,7 +410,8 @@ class Coordinator:
             | commands.RevokeCertificates
             | commands.RevokeClient
             | commands.StartRun
-            | commands.ReopenRun,
+            | commands.ReopenRun
+            | commands.SignPackage,
         ):
             self._is_roster_stale = True
             self.certificates.handle_roster_change(state)

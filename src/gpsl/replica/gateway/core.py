@@ -366,6 +366,10 @@ class Gateway:
         self._emit(local.HeardClients(sorted(heard_clients)))
 
     def _update_roster(self, roster: local.Roster) -> None:
+        is_changed = (roster.replicas, roster.signed_at_ms) != (
+            self._roster.replicas,
+            self._roster.signed_at_ms,
+        )
         previous_replicas, self._roster = self._roster.replicas, roster
         if self._store:
             self._store.peers.replicas = roster.replicas
@@ -375,8 +379,8 @@ class Gateway:
                 peer.channel.set_max_frame_bytes(MAX_INVENTORY_BYTES)
             elif peer.is_member(previous_replicas):
                 self._abort_peer(peer)
-            if peer.client is not None and roster.replicas != previous_replicas:
-                peer.channel.send(wire.Admission(peer.client, roster.replicas))
+            if peer.client is not None and is_changed:
+                peer.channel.send(wire.Admission(peer.client, roster.replicas, roster.signed_at_ms))
                 if peer.is_silent:  # The client would take that message for a working connection.
                     peer.channel.close()
                     self.remove_peer(peer)
@@ -418,7 +422,7 @@ class Gateway:
             peer.client = client
             self._admitted_clients.add(client)
             self._report_profile(peer)
-            peer.channel.send(wire.Admission(client, self._roster.replicas))
+            peer.channel.send(wire.Admission(client, self._roster.replicas, self._roster.signed_at_ms))
             self._announce_leadership(peer)
 
     def _find_client(self, identity: Identity) -> int | None:

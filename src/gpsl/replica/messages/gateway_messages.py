@@ -28,6 +28,8 @@ class Roster(Message):
     """The latest committed ones, oldest first."""
     is_current: bool = True
     """False while the replica catches up. A later entry may then register an unknown certificate."""
+    signed_at_ms: int = 0
+    """As in `gpsl.protocol.client_messages.Admission`."""
 
 
 class Leadership(Message):
