@@ -46,6 +46,8 @@ validated all 688 samples. The simulation of evaluations under random faults pas
 
 ## What remains
 
+The continuation has [since been fixed](evaluation-ends-continuation.md).
+
 **`evaluate` still ends the previous run's continuation.** The command now warns before it submits, and asks in a terminal. It does not refuse without one,
 because scripts evaluate after a run as a rule. Making the earlier run current again was not tried. It needs all of these:
 

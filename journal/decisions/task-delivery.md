@@ -50,7 +50,7 @@ A replica could announce any package that the operator had ever signed, such as 
 | **Sign the operator's time, raised above that of all known runs** | Chosen. A client keeps the latest time, and refuses an earlier one. The package id omits it, so approvals carry over. |
 
 Runs must then start in the order of their signatures, so a package cannot overtake the queue. A replica can still repeat the latest package, or give an
-earlier one to a client with an empty disk. Only an expiry would stop that, and it would also stop a long run.
+earlier one to a client with an empty disk. Only an expiry would stop that, we thought. [The other replicas can](../bugs/replica-replays-package-to-wiped-client.md).
 
 ## Wrong guesses
 

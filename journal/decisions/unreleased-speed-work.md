@@ -14,5 +14,25 @@ A replica that votes before it has the old log departs from the recovery rule. E
 
 | Defect | State |
 | --- | --- |
-| A row request from before the first epoch had the lowest priority | See `early_upload_request_is_starved` in `bugs/`. |
-| Two stalls of 76 and 88 s after client restarts | See [its entry](../bugs/restarted-clients-stall-under-load.md). |
+| `gpsl evaluate` ended the previous run's continuation | [Fixed](../bugs/evaluation-ends-continuation.md) |
+| A later training run, also from the queue, ends it too | **Open.** It needs the state of every kept run, which is a feature. The export remains. |
+| A run that an error has paused holds the queue | **Open.** It loses nothing, and `gpsl run stop` releases the queue. Passing it automatically is a feature. |
+| Stored validation rows were never rechecked | [Fixed](../bugs/stored-validation-rows-are-never-rechecked.md) |
+| A replica could replay a package to a new or wiped client | [Fixed](../bugs/replica-replays-package-to-wiped-client.md), within the limits named there |
+| A clinic that forbade storage later kept its per-sample results | [Fixed](../bugs/stricter-policy-keeps-sample-results.md) |
+| Per-sample results are not encrypted | **Open**, a feature |
+| A new attempt deleted the stored rows of its uncommitted windows | [Fixed](../bugs/new-attempt-deletes-stored-rows.md) |
+| A row request from before the first epoch had the lowest priority | [Fixed](../bugs/early-upload-request-was-starved.md) |
+| An evaluation failed its audit | [Fixed](../bugs/audit-of-evaluation-is-unverified.md) |
+| After a power loss, the audit could take the zeros at a chain's end for a fork | [Fixed](../bugs/audit-trusts-damaged-chains.md). Not tested with a real power loss. |
+| `gpsl plan` gave a small client no traffic | [Fixed](../bugs/plan-gives-small-client-no-traffic.md) |
+| The simulation's false alarm at seed 380000717 | [Fixed](history-check.md) |
+| Two stalls of 76 and 88 s after client restarts | **Open**, [not reproduced](../bugs/restarted-clients-stall-under-load.md) |
+| With prefetch, the plan starts stalls too late, omits short ones while the store is empty, keeps the trainer's contended rate, and ignores leader faults. Its bound can exceed a real run. | **Open.** These change the timing model, and its forecasts were not measured again. |
+| With a store and trainable client layers, hours that never overlap pause the run instead of refusing its start | **Open.** The pause names the cause within seconds. |
+| A failover takes minutes while one of three replicas refills an empty disk | **Open.** The branch's backfill departs from the recovery rule. |
+| A failover with a large store takes 6 to 25 s, because the follower without the rows can win | **Open**, speed |
+| The backup's reads delay pings, so the pacer throttles uploads to a third on a fast link | **Open**, speed |
+| With the pacer and saturated gateways, training waited up to 8 s for rows | **Open**, speed. The branch had no fix either. |
+| Without ids or `is_held_out`, hashing 7.5 million inputs takes over 134 s before each epoch | **Open.** The branch's remedy relies on spot checks. |
+| The sample lookup took the trailer of links for damage, and the simulation excused a client that awaited a confirmation | Only in the branch, which fixed both |

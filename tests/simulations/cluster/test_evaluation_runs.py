@@ -15,6 +15,7 @@ from tests.simulations.cluster.scenario import draw_scenario
 from tests.simulations.cluster.simulation import Simulation, run_scenario
 from tests.simulations.cluster.test_liveness import disable_logging  # noqa: F401
 from tests.simulations.cluster.test_task_packages import SETTINGS, build_scenario
+from tests.simulations.cluster.trainer import HashTrainer
 from tests.simulations.cluster.worker import HashWorker
 
 FIELDS = {"has_validation": True, "initial_state": (11, 12)}
@@ -114,31 +115,31 @@ def test_results_omit_a_client_that_forbids_storage_and_a_stricter_policy_delete
     )
     results = list_commands(simulation, commands.RecordEvaluation)
     assert set_policy(simulation.clients[0], False) == [1, 1]  # It has no validation sample.
-    assert set_policy(simulation.clients[2], False) == [0, 0]
+    assert set_policy(simulation.clients[3], False) == [0, 0]
     state = simulation.cluster.get_leader().process.application.coordinator.state
     for run in (*state.past_runs, state.run):
-        assert "client '2' forbade row storage" in run.evaluation.samples_problem
+        assert "client '3' forbade row storage" in run.evaluation.samples_problem
 
 
 def test_results_omit_a_client_that_forbids_storage_after_its_reply(tmp_path, monkeypatch):
     """Client 3 delays the result. The queue's checker compares the stored keys with the policies."""
-    run_validation, changed_clients = HashWorker.run_validation, []
+    run_validation, handle_request, clients = HashWorker.run_validation, HashTrainer.handle_request, {}
 
-    def restart_client(client, allows_row_storage):
-        client.allows_row_storage = allows_row_storage
-        client.kill(resets_connections=True)
-        client.start()
-
-    def run_and_change_policy(worker, request):
-        simulation = worker._client.simulation
-        if not changed_clients:
-            changed_clients.append(simulation.clients[2])
-            simulation.cluster.scheduler.schedule(1.0, restart_client, simulation.clients[2], False)
-        if worker._index == 3 and not simulation.coverage["entries: RecordPolicy"]:
+    def delay_last_client(worker, request):
+        clients[worker._index] = worker._client
+        if worker._index == 3 and not worker._client.simulation.coverage["entries: RecordPolicy"]:
             raise TaskError("the validation pass is delayed")
         return (yield from run_validation(worker, request))
 
-    monkeypatch.setattr(HashWorker, "run_validation", run_and_change_policy)
+    def change_policy_after_reply(trainer, request):
+        if getattr(request, "sample_keys", b"") and request.client == 1:
+            clients[1].allows_row_storage = False
+            clients[1].kill(resets_connections=True)
+            clients[1].start()
+        handle_request(trainer, request)
+
+    monkeypatch.setattr(HashWorker, "run_validation", delay_last_client)
+    monkeypatch.setattr(HashTrainer, "handle_request", change_policy_after_reply)
     settings = replace(SETTINGS, cluster=replace(SETTINGS.cluster, departure_timeout_s=20.0))
     scenario = dataclasses.replace(build_scenario(tmp_path, settings.disable_training()), **FIELDS)
     (result,) = list_commands(run_scenario(1, scenario, FaultlessInjector), commands.RecordEvaluation)
