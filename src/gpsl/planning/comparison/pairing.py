@@ -19,7 +19,10 @@ class Pairs(NamedTuple):
 
 
 def pair_samples(first: Mapping[int, bytes], second: Mapping[int, bytes]) -> Pairs:
-    """The arguments are `SampleResults.keys`. The n-th repetition of a key is paired with its n-th one."""
+    """The arguments are `SampleResults.keys`. The n-th repetition of a key is paired with its n-th one.
+
+    The parts of a dataset may share ids. So a key is omitted unless it is equally frequent on both sides.
+    """
     first_starts, second_starts = map(list_first_rows, (first, second))
     parts = [np.zeros((4, 0), np.int64)]
     for client in sorted(first.keys() & second.keys()):
@@ -41,7 +44,8 @@ def _identify_samples(keys: Array) -> Array:
     """Return a distinct value for each row. It omits the group, because only one Task may know patients."""
     hashes = keys >> np.uint64(8)
     order = np.argsort(hashes, kind="stable")
+    starts, stops = (np.searchsorted(hashes[order], hashes[order], side) for side in ("left", "right"))
     repetitions = np.empty(len(keys), np.uint64)
-    repetitions[order] = np.arange(len(keys)) - np.searchsorted(hashes[order], hashes[order])
+    repetitions[order] = (stops - starts) << 32 | np.arange(len(keys)) - starts  # The count, and which one.
     identities: Array = hashes + repetitions * np.uint64(0x9E3779B97F4A7C15)
     return identities
