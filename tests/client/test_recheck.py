@@ -76,6 +76,18 @@ def test_renewed_key_withdraws_only_the_changed_rows(tmp_path):
     assert list_changed_ranges(worker, allocation) == [(40, 48)]
 
 
+def test_rows_of_every_lost_sample_list_are_withdrawn_before_the_departure(tmp_path):
+    worker = start_uploader(tmp_path, NumberedSamples(range(40)))
+    allocations = [upload_epoch(worker, epoch)[0] for epoch in range(2)]
+    stored_ranks, reports = [StoredRanks(allocation, [(0, 40)], 0) for allocation in allocations], []
+    with pytest.raises(SampleListChangedError):
+        for report in start_uploader(tmp_path, NumberedSamples(range(35))).find_changed_rows(
+            stored_ranks, True
+        ):
+            reports.append((report.epoch, report.ranges))
+    assert reports == [(0, [(0, 40)]), (1, [(0, 40)])]
+
+
 def test_restored_sample_is_reported(tmp_path):
     worker = start_uploader(tmp_path, dataset := ChangingSamples())
     dataset.errors[list_indices(worker)[99]] = FileNotFoundError()

@@ -5,6 +5,7 @@ Rules:
   follower may have a copy. A chunk with no known state, or with two, counts as changed.
 - A recheck takes at most `TIME_FRACTION` of the interval between two, and begins with the chunks that
   have been unchecked for longest. It skips those that this session has computed since the previous recheck.
+- All rows of a sample list that the client cannot reproduce count as changed.
 - An outage changes nothing: the stored rows stay valid, and the next recheck tries again.
 """
 
@@ -18,6 +19,7 @@ import msgspec
 import numpy as np
 
 from gpsl.client.datasets.open_epochs import OpenEpochs
+from gpsl.client.datasets.sample_list import SampleListChangedError
 from gpsl.client.passes.chunks import (
     Chunk,
     InputOutlierError,
@@ -80,12 +82,15 @@ class Rechecker:
         self._remaining_s = TIME_FRACTION * interval_s / len(engine.client_indices)
         self._round_index += 1 + is_new_session
         self._read_records({stored.allocation.epoch for stored in stored_ranks})
+        list_error: SampleListChangedError | None = None
         for stored in sorted(stored_ranks, key=lambda s: self._completed_rounds.get(s.allocation.epoch, 0)):
             try:
                 ranges = yield from self._check_epoch(stored)
+            except SampleListChangedError as error:  # The drop guard may refuse the departure.
+                list_error, ranges = error, [(0, stored.allocation.sample_count)]
             except (DataError, TaskError, OSError) as error:
                 logger.warning("cannot check the uploaded samples for changes: %s", error)
-                return
+                break
             if ranges:
                 epoch, row_count = stored.allocation.epoch, sum(stop - start for start, stop in ranges)
                 logger.info(
@@ -94,8 +99,10 @@ class Rechecker:
                     epoch,
                 )
                 yield RowsChanged(epoch, ranges)
-            if self._remaining_s <= 0:
-                return
+            if self._remaining_s <= 0 and not list_error:
+                break
+        if list_error:
+            raise list_error
 
     def _check_epoch(self, stored: StoredRanks) -> Generator[None, None, list[tuple[int, int]]]:
         """Return the rank ranges of the changed chunks among those that the remaining time allows."""
