@@ -46,7 +46,9 @@ class Clinic:
             source.engine.settings = replace(
                 source.engine.settings.disable_training(), weights_run_id=source_id
             )
-        run = SimpleNamespace(run_id=bytes([self.run_index] * 16), client_index=0, previous_run_id=b"")
+        run = SimpleNamespace(
+            run_id=bytes([self.run_index] * 16), client_index=0, previous_run_id=b"", code_key=""
+        )
         directories = self.state_directory, self.state_directory / "records"
         self.worker = ClientWorker(source.engine, run, source.context, *directories, self.salt, False)
 

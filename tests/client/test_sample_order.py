@@ -8,6 +8,7 @@ import torch
 from msgspec.structs import replace
 from torch.utils.data import ConcatDataset, Subset
 
+from gpsl import split_dataset
 from gpsl.client.datasets import order_proofs
 from gpsl.client.datasets.sample_list import SampleListChangedError
 from gpsl.errors import DataError
@@ -163,3 +164,25 @@ def test_borrowed_samples_are_not_guessed_after_a_state_loss_and_an_exchange(tmp
     numbers[1], numbers[2] = 2, 1
     with pytest.raises(DataError, match="changed their order"):
         open_epoch(start_table_worker(tmp_path, numbers), 4, previous, range(5))
+
+
+@pytest.mark.xfail(strict=True, reason="a use log from a backup counts as complete")
+def test_use_log_from_a_backup_repeats_no_sample(tmp_path):
+    numbers, state = list(range(ROW_COUNT)), tmp_path / "state"
+    allocation = open_epoch(worker := start_table_worker(state, numbers), 0)
+    request_rows(worker, allocation, range(10))
+    shutil.copytree(state, tmp_path / "backup")
+    used = get_numbers(request_rows(worker, allocation, range(10, 50)))[0]
+    unused = worker._epochs.build_order(allocation)[50].item()
+    numbers[used], numbers[unused] = unused, used
+    with pytest.raises(SampleListChangedError):
+        request_rows(start_table_worker(tmp_path / "backup", numbers), allocation, [50])
+
+
+@pytest.mark.xfail(strict=True, reason="split_dataset hashes the index of a sample's part")
+def test_inserted_part_keeps_the_split_of_the_others():
+    def list_validation_numbers(parts):
+        _, validation = split_dataset(ConcatDataset([build_part(part, True) for part in parts]), 0.3)
+        return {number for _, number in validation if number < 100}
+
+    assert list_validation_numbers([1, 0]) == list_validation_numbers([0])

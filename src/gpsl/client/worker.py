@@ -37,6 +37,7 @@ from gpsl.client.passes.chunks import (
 from gpsl.client.passes.early_loads import EarlyLoads
 from gpsl.client.passes.engine import ClientEngine
 from gpsl.client.passes.read_ahead import ReadAhead
+from gpsl.client.passes.sealed_gradients import SealedGradients
 from gpsl.client.passes.sealed_labels import SealedLabels
 from gpsl.client.prefetch.recheck import Rechecker
 from gpsl.client.prefetch.row_uploader import RowUploader
@@ -96,6 +97,7 @@ class ClientWorker:
         self.chain = ClientChain(announcement.run_id, self._chain_files)
         self._chain_path = str(run_directory / CHAIN_FILE_NAME)
         self._sealed_labels = SealedLabels(run_directory)
+        self._sealed_gradients = SealedGradients(state_directory, announcement.run_id, announcement.code_key)
         self._engine = engine
         self._announcement = announcement
         self._source = DatasetSource(engine, context, announcement.client_index, on_load=on_load)
@@ -259,6 +261,7 @@ class ClientWorker:
     ) -> Generator[None, None, wire.BackwardReply | wire.UnreadableSamples | wire.InputOutlier]:
         discard_failed_datasets(self._epochs, identify_request(job.request))
         request, chunks = job.request, split_request(self._epochs, job.request)
+        pass_id = self._sealed_gradients.identify_pass(request, gradient_parts)
         total: torch.Tensor | None = None
         images: dict[int, ImageSize] = {}
         label_parts = []
@@ -283,7 +286,8 @@ class ClientWorker:
         if not job.is_recorded:
             self._record_samples(job, chunks, join_parts(label_parts), images)
         assert total is not None
-        return wire.BackwardReply(job.request_key, encode_tensor(total), self._get_checksums(request, chunks))
+        self._sealed_gradients.record_gradient(request, pass_id, content := encode_tensor(total))
+        return wire.BackwardReply(job.request_key, content, self._get_checksums(request, chunks))
 
     def load_early(
         self, request: wire.ForwardRequest, rows: wire.UpcomingRows

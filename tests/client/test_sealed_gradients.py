@@ -1,0 +1,40 @@
+"""Under other Task code, a client repeats a sealed window only with the same weight gradient."""
+
+import contextlib
+from collections import deque
+
+import pytest
+from msgspec.structs import replace
+
+from gpsl.client.passes.sealed_gradients import SealedGradients
+from gpsl.errors import DataError
+from tests.client.test_sample_identity import NumberedSamples, open_epoch
+from tests.client.test_worker import create_work, finish_job, start_worker
+
+
+@pytest.mark.parametrize(
+    ("task_digest", "sealed_attempt", "factor", "is_refused"),
+    [("new", 1, 2, True), ("new", 1, 1, False), ("new", 0, 2, False), ("old", 1, 2, False)],
+)
+def test_only_an_edited_backward_pass_of_a_sealed_window_is_refused(
+    tmp_path, task_digest, sealed_attempt, factor, is_refused
+):
+    def run_window(task_digest, attempt, sealed_attempt, factor):
+        worker = start_worker(tmp_path, load_dataset=lambda _: NumberedSamples(range(8)))
+        worker._sealed_gradients = SealedGradients(tmp_path, bytes(16), task_digest)
+        run_backward = worker._engine.run_backward
+        worker._engine.run_backward = lambda *arguments: factor * run_backward(*arguments)
+        job = create_work(open_epoch(worker, 0), range(4), attempt=attempt)
+        job.request.spec = replace(job.request.spec, sealed_attempt=sealed_attempt)
+        rows = finish_job(worker.run_forward(job)).activations
+        split_bytes = attempt * len(rows) // 4
+        finish_job(worker.run_backward(job, deque([rows[:split_bytes], rows[split_bytes:]])))
+
+    run_window("old", 1, 0, 1)
+    for attempt in (2, 3):
+        with (
+            pytest.raises(DataError, match="another weight gradient")
+            if is_refused
+            else contextlib.nullcontext()
+        ):
+            run_window(task_digest, attempt, sealed_attempt, factor)
