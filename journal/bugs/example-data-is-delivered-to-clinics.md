@@ -7,6 +7,7 @@ Case: `example_data_is_delivered_to_clinics`. Found by an independent test of Ta
 **Fix.** It omits every file that can be reached from `--example-data`, by device and inode, so links in either direction count. One directory for both is refused.
 
 **Failed attempt.** Refusing a `--task-dir` below the example directory broke `--example-data .`, which is valid. A slow test found that.
+Accepting it delivered the images that a labels file above listed inside the Task's directory, so such a directory may now hold no image.
 
 **Rejected.** Comparing contents, which would also find copies. It would omit a small table that both directories need.
 

@@ -4,8 +4,10 @@ Cases: `small_bits_stored_saturates_jpeg_2000`, `rgb_dicom_ignores_inverse_shape
 
 **Cause.** Under a syntax that may be lossy, every value beyond BitsStored counted as a decoder's overshoot. Colour images returned before the presentation shape was read.
 
-**Fix.** Values are clipped only if they leave the range by at most an eighth of it on average. Otherwise unsigned ones are kept if they carry into the higher bits,
-and the rest is an error that names the tag. The inversion applies to colour and palette images too.
+**Fix.** Values are clipped only if they leave the range by at most an eighth of it on average. Otherwise unsigned ones keep the bits into which they carry,
+and over 5% of signed ones are an error that names the tag. The inversion applies to colour and palette images too.
+
+**Failed attempt.** Raising for all bits that do not carry dropped images with a marker or an overlay, as an independent test showed.
 
 **Cost.** An image that exceeds its range by less than that is still clipped there, because a lossy frame does the same.
 

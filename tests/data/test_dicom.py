@@ -307,3 +307,8 @@ def test_lack_of_memory_is_corruption_only_for_a_frame_of_other_dimensions(monke
     monkeypatch.setattr(imagecodecs, "jpegls_decode", fail_allocation)
     with pytest.raises(error_type):
         assert_dicom_decodes(dataset)
+
+
+def test_marker_above_the_high_bit_of_a_lossy_syntax_stays_bright():
+    frame = imagecodecs.jpeg2k_encode(np.where(PIXELS_12 == 4095, 65535, PIXELS_12).astype("u2"))
+    assert_dicom_decodes(build_dicom(PIXELS_12, bits=12, compression=uid.JPEG2000, frame=frame))

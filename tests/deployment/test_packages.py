@@ -113,6 +113,9 @@ def test_example_data_is_omitted_by_whichever_path_names_it(task_directory, tmp_
 
 def test_directory_may_be_beside_the_example_files_but_not_hold_them(task_directory, tmp_path):
     assert pack_directory(task_directory, TASK_NAME, tmp_path) == pack_directory(task_directory, TASK_NAME)
+    (task_directory / "scan").write_bytes(bytes(128) + b"DICM")
+    with pytest.raises(PackageError, match="scan is within --example-data"):
+        pack_directory(task_directory, TASK_NAME, tmp_path)
     with pytest.raises(PackageError, match="is also --example-data"):
         pack_directory(task_directory, TASK_NAME, task_directory)
 

@@ -5,7 +5,9 @@ import safetensors.torch
 import torch
 from msgspec.structs import replace
 
+from gpsl.cli.export import _check_task_data
 from gpsl.client.passes.engine import ClientEngine
+from gpsl.errors import GpslError
 from gpsl.ledger.commands import Build
 from gpsl.model.task_modules import TASK_MODULES
 from gpsl.replica.trainer.engine import TrainingEngine
@@ -167,3 +169,18 @@ def test_code_change_keeps_a_value_that_a_builder_derived_from_the_initial_weigh
     fail_over(run)
     task = run.trainer._engine.model.task
     assert task.weight == 0.5 and task.anchor.eq(1).all()
+
+
+def test_changed_data_file_renews_the_values_that_no_step_has_changed(engine, tmp_path):
+    source = CONSTANTS_SOURCE.replace("0.25", f"float(open({str(tmp_path / 'weight.txt')!r}).read())")
+    (tmp_path / "edited_task.py").write_text(source)
+    (tmp_path / "weight.txt").write_text("0.25")
+    unload_modules(tmp_path)
+    run = SplitRun({}, task_name=SETTINGS.training.task)
+    run.train_windows()
+    (tmp_path / "weight.txt").write_text("0.5")
+    unload_modules(tmp_path)
+    fail_over(run)
+    assert (run.trainer._engine.model.task.weight, run.trainer._engine.model.task.total) == (0.5, 12.25)
+    with pytest.raises(GpslError, match=r"weight\.txt differs"):
+        _check_task_data(SETTINGS.training.task, run.state, 1)

@@ -12,7 +12,7 @@ from gpsl.ledger.commands import Build
 from gpsl.model.loading import build_client_model, build_server_model, import_task_class, load_task
 from gpsl.model.task_modules import TASK_MODULES
 from gpsl.settings import RunSettings, TrainingSettings
-from gpsl.source_code import describe_data_difference
+from gpsl.source_code import UNCOMPARED_DIGEST, describe_data_difference
 from tests.model.task_files import install_files, unload_modules, write_files
 
 TASK_NAME = "study_task:StudyTask"
@@ -179,3 +179,20 @@ def test_directory_of_scripts_hides_no_library_and_a_conflict_is_named():
     assert import_from_package({"xmlrpc/notes.py": ""}, "from xmlrpc.client import MAXINT").MAXINT > 0
     with pytest.raises(TaskRuleError, match="installed module 'xmlrpc' hides"):
         import_from_package({"xmlrpc/notes.py": ""}, "import xmlrpc.notes")
+
+
+def test_directory_that_the_task_puts_first_wins():
+    statement = "sys.path.insert(0, str(HERE / 'v2')); from study_labels import X"
+    assert import_from_package({"study_labels.py": "X = 1", "v2/study_labels.py": "X = 2"}, statement).X == 2
+
+
+def test_saved_tensors_and_the_reads_of_libraries_are_not_compared(tmp_path):
+    library = {"site-packages/study_library.py": f"open({str(tmp_path / 'task/settings.cfg')!r}).close()"}
+    write_files(tmp_path, library)
+    statement = (
+        f"sys.path.append({str(tmp_path / 'site-packages')!r}); import study_library; sys.path.pop(); "
+    )
+    statement += "(HERE / 'a.egg-info/PKG-INFO').read_text(); torch.save(torch.ones(1), HERE / 'cache.pt')"
+    files = build_source(module=statement) | {"settings.cfg": "", "a.egg-info/PKG-INFO": ""}
+    assert read_digests(tmp_path / "task", files) == {"cache.pt": UNCOMPARED_DIGEST}
+    unload_modules(tmp_path)

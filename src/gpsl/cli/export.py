@@ -96,6 +96,8 @@ def _write_weights(
             if not allows_changed_task:
                 _check_task_code(run.settings.training.task, state, checkpoint.step)
             task = load_exporting_task(run.settings, state)
+            if not allows_changed_task:
+                _check_task_data(run.settings.training.task, state, checkpoint.step)
     except TaskError as error:
         raise TaskError(f"{error}; --prefixed exports without the Task") from error
     export_weights(state, checkpoint.step, target, task, checkpoint.is_exact)
@@ -112,6 +114,17 @@ def _check_task_code(task_name: str, state: memoryview, step: int) -> None:
             f"Task code {stored_digest} has trained step {step:,}, but this host has {code.digest}, whose "
             "export_state_dict may convert the weights differently; restore that code, or pass --prefixed or "
             "--allow-changed-task"
+        )
+
+
+def _check_task_data(task_name: str, state: memoryview, step: int) -> None:
+    from gpsl.model.state.codec import decode_state
+    from gpsl.replica.trainer.state.built_values import read_built_values
+
+    if names := read_built_values(decode_state(state)).list_changed_files(task_name):
+        raise GpslError(
+            f"the Task's file {names[0]} differs from the one that trained step {step:,}; restore it, or "
+            "pass --prefixed or --allow-changed-task"
         )
 
 

@@ -28,6 +28,8 @@ _LOSSY_TRANSFER_SYNTAXES = {
 }
 MAX_MEAN_OVERSHOOT = 1 / 8
 """As a share of the declared range, over the pixels that leave it."""
+MAX_MARKER_SHARE = 0.05
+"""More signed pixels than this far beyond the range are not a burned-in marker."""
 _OVERLAY_BIT_POSITION_TAGS = [(group, 0x0102) for group in range(0x6000, 0x6020, 2)]
 
 
@@ -129,10 +131,12 @@ def _remove_overshoot(pixels: Pixels, declared_bits: int, dataset: pydicom.Datas
     excess = np.abs(pixels[pixels != clipped].astype(np.int64) - clipped[pixels != clipped])
     if not excess.size or excess.mean() <= MAX_MEAN_OVERSHOOT * 2**declared_bits:
         return clipped
-    if low == 0 and _count_image_bits(pixels, declared_bits, dataset) >= int(pixels.max()).bit_length():
-        return pixels
+    if low == 0:  # Bits that do not carry belong to an overlay or a marker.
+        return pixels.clip(0, 2 ** _count_image_bits(pixels, declared_bits, dataset) - 1)
+    if excess.size <= MAX_MARKER_SHARE * pixels.size:
+        return clipped
     raise ValueError(
-        f"its PixelData far exceeds the {declared_bits} bits of BitsStored and HighBit; correct them"
+        f"its signed PixelData far exceeds the {declared_bits} bits of BitsStored and HighBit; correct them"
     )
 
 

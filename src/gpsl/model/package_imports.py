@@ -20,25 +20,24 @@ class PackageFinder:
     def find_spec(
         self, name: str, path: Sequence[str] | None = None, target: ModuleType | None = None
     ) -> ModuleSpec | None:
-        location = self._directory.joinpath(*name.split(".")[:-1])
-        spec = PathFinder.find_spec(name, [str(location)])
-        if spec is None or not (spec.origin or any((location / name.rpartition(".")[2]).rglob("*.py"))):
+        location = self._directory.joinpath(*name.split("."))
+        spec = PathFinder.find_spec(name, path)
+        if spec is None and path is not None and location.with_suffix(".py").is_file():
+            raise TaskRuleError(
+                f"the installed module {name.partition('.')[0]!r} hides the Task package's module "
+                f"{name!r}; add an __init__.py to the package's directory, or rename it"
+            )
+        if not (spec and spec.origin) or Path(spec.origin).is_relative_to(self._directory):
             return None
-        if path is not None and str(location) not in path:  # The parent is a library's.
-            other_spec = PathFinder.find_spec(name, path)
-            if other_spec is None and spec.origin:
-                raise TaskRuleError(
-                    f"the installed module {name.partition('.')[0]!r} hides the Task package's module "
-                    f"{name!r}; add an __init__.py to the package's directory, or rename it"
-                )
+        entries = list(sys.path if path is None else path)
+        if str(location.parent) not in entries or not any(location.rglob("*.py")):
             return None
-        if spec.origin:
-            return spec
-        other_spec = PathFinder.find_spec(name, path)
-        if other_spec and other_spec.origin and not is_task_file(name, other_spec.origin, ""):
+        if PathFinder.find_spec(name, entries[: entries.index(str(location.parent))]):
+            return None  # The Task has put another directory first.
+        if not is_task_file(name, spec.origin, ""):
             return None  # A directory of scripts, such as `datasets`, must not hide a library.
-        spec = ModuleSpec(name, None, is_package=True)  # That of `PathFinder` would search `sys.path` again.
-        spec.submodule_search_locations = [str(location / name.rpartition(".")[2])]
+        spec = ModuleSpec(name, None, is_package=True)
+        spec.submodule_search_locations = [str(location)]
         return spec
 
 

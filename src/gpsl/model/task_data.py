@@ -8,6 +8,7 @@ import contextlib
 import hashlib
 import inspect
 import os
+import re
 import sys
 import threading
 import traceback
@@ -15,12 +16,15 @@ from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Any, NamedTuple
 
+import torch
+
 from gpsl.model.object_kinds import is_installed_path
-from gpsl.model.task_code import SourceFile
+from gpsl.model.task_code import SourceFile, is_task_file
 from gpsl.source_code import UNCOMPARED_DIGEST
 
 _SOURCE_READERS = "importlib._bootstrap", "zipimport", "linecache", "tokenize", "gpsl.model.task_"
 """These modules read `.py` files to import or to display them."""
+_GENERATED_NAME = re.compile(r"\..*|__pycache__|.*\.(egg|dist)-info")
 
 
 class DataFile(NamedTuple):
@@ -39,20 +43,33 @@ class FileAccesses:
         self._accesses: dict[Path, bool] | None = None
         self._is_observing = False
         self._thread_id = 0
+        self._task_module_name = ""
 
     @contextlib.contextmanager
-    def record_accesses(self) -> Iterator[dict[Path, bool]]:
+    def record_accesses(self, task_module_name: str) -> Iterator[dict[Path, bool]]:
         """Yield whether each file that this thread opens in the block was opened for writing."""
         if not self._is_observing:
             self._is_observing = True
             sys.addaudithook(self._handle_event)
-        outer = self._accesses, self._thread_id
+            self._observe_saved_tensors()
+        outer = self._accesses, self._thread_id, self._task_module_name
         accesses: dict[Path, bool] = {}
         self._accesses, self._thread_id = accesses, threading.get_ident()
+        self._task_module_name = task_module_name
         try:
             yield accesses
         finally:
-            self._accesses, self._thread_id = outer
+            self._accesses, self._thread_id, self._task_module_name = outer
+
+    def _observe_saved_tensors(self) -> None:
+        """`torch.save` opens its file in native code, while `torch.load` calls `open`."""
+        open_writer = torch.serialization._open_zipfile_writer
+
+        def open_observed_writer(name_or_buffer: Any) -> Any:
+            self._add_access(name_or_buffer, True)
+            return open_writer(name_or_buffer)
+
+        torch.serialization._open_zipfile_writer = open_observed_writer
 
     def _handle_event(self, event: str, arguments: tuple[Any, ...]) -> None:
         if event == "open":
@@ -70,19 +87,22 @@ class FileAccesses:
             return
         if is_write and path.suffix == ".py":
             self.written_modules.add(path)
-        if accesses is not None and path.suffix != ".pyc" and (is_write or not _is_source_read(path)):
+        if accesses is not None and path.suffix != ".pyc" and (is_write or self._is_task_read(path)):
             accesses[path] = is_write or accesses.get(path, False)
 
-
-def _is_source_read(path: Path) -> bool:
-    if path.suffix not in (".py", ".zip"):
-        return False
-    names = (
-        str(frame.f_globals.get("__name__")) for frame, _ in traceback.walk_stack(inspect.currentframe())
-    )
-    return next(
-        (name for name in names if name != __name__ and not name.startswith("pathlib")), ""
-    ).startswith(_SOURCE_READERS)
+    def _is_task_read(self, path: Path) -> bool:
+        """Return False for the loading of source code, and for what a library reads at its own import."""
+        frames = [
+            (str(frame.f_globals.get("__name__")), frame.f_code)
+            for frame, _ in traceback.walk_stack(inspect.currentframe())
+        ]
+        reader = next((name for name, _ in frames if name != __name__ and not name.startswith("pathlib")), "")
+        if path.suffix in (".py", ".zip") and reader.startswith(_SOURCE_READERS):
+            return False
+        for name, code in frames:
+            if code.co_name == "<module>" and name in sys.modules and name != "__main__":
+                return is_task_file(name, code.co_filename, self._task_module_name)
+        return True
 
 
 def describe_data_files(
@@ -96,7 +116,7 @@ def describe_data_files(
         name = prefixes[directory] / path.relative_to(directory)
         is_library_file = is_installed_path(str(path)) and not is_installed_path(f"{directory}/")
         is_source = any(name == Path(file.name) for file in source_files)
-        if is_source or is_library_file or any(part.startswith((".", "__pycache__")) for part in name.parts):
+        if is_source or is_library_file or any(map(_GENERATED_NAME.fullmatch, name.parts)):
             continue
         if digest := UNCOMPARED_DIGEST if is_written else hash_file(path):
             data_files[ascii(str(name))[1:-1]] = DataFile(path, digest, is_server_only)

@@ -49,7 +49,7 @@ class TaskModules:
         # Unlike a finder in `sys.meta_path`, this also covers `importlib.util.spec_from_file_location`.
         SourceFileLoader.get_code = lambda loader, name: self._compile_module(loader, name)  # type: ignore[arg-type, assignment, method-assign]
         try:
-            with self._accesses.record_accesses() as accesses:
+            with self._accesses.record_accesses(module_name) as accesses:
                 module = importlib.import_module(module_name)
         except BaseException:
             self._module_name, self._files = "", {}
@@ -63,7 +63,7 @@ class TaskModules:
     @contextlib.contextmanager
     def record_data_files(self, task_name: str, is_server_only: bool = False) -> Iterator[None]:
         """Add the files that the Task reads in the block. Raise if one has changed since an earlier read."""
-        with self._accesses.record_accesses() as accesses:
+        with self._accesses.record_accesses(split_task_name(task_name)[0]) as accesses:
             yield
         if not accesses:
             return
@@ -80,6 +80,11 @@ class TaskModules:
                     "restart the process"
                 )
             files[name] = file._replace(is_server_only=earlier.is_server_only and is_server_only)
+
+    def get_data_digests(self, task_name: str) -> dict[str, str]:
+        """Return those of the files that the Task has not written, for comparisons with stored ones."""
+        files = sorted(self.get_data_files(task_name).items())
+        return {name: file.digest.hex() for name, file in files if file.digest != UNCOMPARED_DIGEST}
 
     def get_data_files(self, task_name: str) -> dict[str, DataFile]:
         return self._data_files.setdefault(split_task_name(task_name)[0], {})

@@ -6,6 +6,7 @@ omitted. A link, a special file or any other private key is an error.
 
 import contextlib
 import os
+import re
 import stat
 from pathlib import Path
 from typing import NamedTuple
@@ -17,6 +18,11 @@ from gpsl.settings import split_task_name
 from gpsl.transport.key_agreement import KEY_FILE_NAME
 
 _OMITTED_DIRECTORY_MARKERS = BUNDLE_FILE_NAME, KEY_FILE_NAME, "pyvenv.cfg"
+_IMAGE_HEADER = re.compile(
+    rb"\x89PNG|\xff\xd8\xff|II\*\0|MM\0\*|\0{3}\x0cjP|RIFF.{4}WEBP|BM.{4}\0{4}"
+    rb"|.{128}DICM|[\x02\x08]\0[\0\x01\x05\x08]\0(UL|OB|CS)",
+    re.DOTALL,
+)
 
 _FileId = tuple[int, int]
 """The device and the inode, which are equal for every path of a file."""
@@ -45,6 +51,12 @@ def pack_directory(directory: Path, task_name: str, example_data: Path | None = 
         raise PackageError(
             f"--task-dir {directory} has no {module_path}.py for training.task = {task_name!r}"
         )
+    if example_data and directory.resolve().is_relative_to(example_data.resolve()):
+        for path in (path for path, content in files.items() if _IMAGE_HEADER.match(content)):
+            raise PackageError(
+                f"--task-dir: the image {directory / path} is within --example-data, which is never "
+                "delivered; give the example data a directory of its own"
+            )
     key_search = KeySearch()
     for path, content in files.items():
         key_search.check_file(str(directory / path), content)

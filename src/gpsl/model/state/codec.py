@@ -1,6 +1,6 @@
 """Stores nested model, optimizer and scheduler state without pickle.
 
-Format 5 is MessagePack: the format version, then a map from names to trees. In a tree, a container is
+Format 6 is MessagePack: the format version, then a map from names to trees. In a tree, a container is
 `[kind, items]` and a tensor is `["tensor", dtype, shape, little-endian bytes]`. Format 1 lacks the kinds that
 keep a tensor's memory format, a sparse tensor's entries and a NumPy scalar's type. Format 2 lacks the trees
 of the Task's own state. Format 3 lacks the names of the optimizers' parameters and of the frozen ones.
@@ -17,7 +17,7 @@ import torch
 from gpsl.errors import GpslError, TaskError
 from gpsl.model.tensors import decode_tensor, encode_tensor
 
-STATE_FORMAT_VERSION = 5
+STATE_FORMAT_VERSION = 6
 _FIXMAP, _FIXARRAY = 0x80, 0x90
 """MessagePack's headers for up to 15 items."""
 _SCALAR_TYPES = frozenset([type(None), bool, int, float, str, bytes])

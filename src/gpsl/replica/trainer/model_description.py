@@ -13,7 +13,6 @@ from gpsl.replica.trainer.optimizers.checks import compute_adam_rate
 from gpsl.replica.trainer.stale_update.gradient_covariance import count_factor_elements
 from gpsl.replica.trainer.state.halves import SplitModel
 from gpsl.schedule.memory import TensorSizes
-from gpsl.source_code import UNCOMPARED_DIGEST
 
 _STATE_COPIES_PER_PARAMETER = 2
 """Adam's two moments. Used only to estimate the state's size before the first step creates them."""
@@ -56,8 +55,6 @@ def describe_model(model: SplitModel, run_id: bytes = b"") -> Prepared:
         task_sources={str(file.path): file.source for file in code.files},
         task_files=code.file_digests,
         former_task_digest=code.former_digest,
-        data_digests={
-            name: file.digest.hex() for name, file in data_files if file.digest != UNCOMPARED_DIGEST
-        },
+        data_digests=TASK_MODULES.get_data_digests(training.task),
         client_data_files={name: file.digest for name, file in data_files if not file.is_server_only},
     )

@@ -34,11 +34,18 @@ class BuiltValues(NamedTuple):
     hashes: bytes
     """The values' hashes. They omit the `state_dict`s, which outlast a code change as in a PyTorch
     checkpoint."""
+    data_digests: dict[str, str]
+    """Of the Task's data files. Empty before state format 6."""
+
+    def list_changed_files(self, task_name: str) -> list[str]:
+        digests = TASK_MODULES.get_data_digests(task_name)
+        return [name for name, digest in self.data_digests.items() if digests.get(name, digest) != digest]
 
 
 def read_built_values(trees: dict[str, Any]) -> BuiltValues:
     """Return the built values of a saved state. They are empty in a state from before release 0.4.0."""
-    return BuiltValues(*trees.get("built_values", ("", b"")))
+    code_digest, hashes, *data_digests = trees.get("built_values", ("", b""))
+    return BuiltValues(code_digest, hashes, dict(*data_digests))
 
 
 def hash_built_values(model: SplitModel, values: _Values | None = None) -> BuiltValues:
@@ -48,7 +55,8 @@ def hash_built_values(model: SplitModel, values: _Values | None = None) -> Built
     """
     items = (_list_values(model) if values is None else values).items()
     hashes = {_hash_value(key, content) for key, content in items if key[0] in ("attribute", "buffers")}
-    return BuiltValues(_get_code(model).digest, b"".join(sorted(hashes)))
+    data_digests = TASK_MODULES.get_data_digests(model.task.training_settings.task)
+    return BuiltValues(_get_code(model).digest, b"".join(sorted(hashes)), data_digests)
 
 
 def replace_built_values(
@@ -57,9 +65,14 @@ def replace_built_values(
     """Change `trees` in place, before `model` restores them."""
     change, saved = plan.rate_change, read_built_values(trees)
     has_other_code = not _get_code(model).has_digest(saved.code_digest)
+    has_other_code |= bool(saved.list_changed_files(settings.training.task))
     if not (change or has_other_code):
         if saved.code_digest:  # It may be the `former_digest`.
-            trees["built_values"] = saved._replace(code_digest=_get_code(model).digest)
+            trees["built_values"] = BuiltValues(
+                _get_code(model).digest,
+                saved.hashes,
+                saved.data_digests or TASK_MODULES.get_data_digests(settings.training.task),
+            )
         return
 
     values, previous_values, repeated_values = (
