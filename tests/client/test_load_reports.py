@@ -63,7 +63,7 @@ def test_report_without_a_leader_uses_the_session_after_one_interval():
 
 def test_runner_passes_its_workers_loads_to_the_reporter(monkeypatch):
     monkeypatch.setattr(runner, "ClientWorker", worker_class := Mock())
-    client, announcement = MagicMock(), Mock()
+    client, announcement = MagicMock(), Mock(data_files=None)
     client._config.task_name = announcement.settings.training.task
     client._config.credentials.key_path.read_bytes.return_value = b"key"
     runner.ClientRunner.open_worker(client, announcement)

@@ -4,7 +4,8 @@ Format 6 is MessagePack: the format version, then a map from names to trees. In 
 `[kind, items]` and a tensor is `["tensor", dtype, shape, little-endian bytes]`. Format 1 lacks the kinds that
 keep a tensor's memory format, a sparse tensor's entries and a NumPy scalar's type. Format 2 lacks the trees
 of the Task's own state. Format 3 lacks the names of the optimizers' parameters and of the frozen ones.
-Format 4 has the views within each attribute store instead of one alias table.
+Format 4 has the views within each attribute store instead of one alias table. Format 5 lacks the digests of
+the Task's data files.
 """
 
 from collections import Counter, deque
