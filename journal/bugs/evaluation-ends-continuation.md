@@ -17,6 +17,9 @@ Clients refuse a package that was signed before the evaluation's, so the command
 | A separate request for the reopening | A refused continuation would still have changed the current run. |
 | The queue passes a failed run, which can be resumed later | A feature. A failed run that holds the queue loses nothing. |
 
+My first version failed at 1 of 120 fresh seeds: a restart checked only the current run's chain file, so the suspended run's could have a gap. It now checks both.
+Another seed was the checker's error. It compared a `gpsl run set` that changed nothing with a run that had started before its confirmation.
+
 **Cost.** Not measured. A snapshot holds one more `RunState` during evaluations. Ledger format 7 has the new entry. A run that 0.5.0 has ended stays ended, and so does one that a later training run follows.
 
 **Tests.** tests/simulations/cluster/test_reopened_runs.py compares every batch and weight with the reference under random faults. tests/deployment/test_experiments.py has real processes, packages and audits.

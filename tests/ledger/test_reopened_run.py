@@ -82,3 +82,18 @@ def test_rebuilt_chain_omits_the_evaluation(tmp_path):
     index = [type(command) for command in STORED_COMMANDS].index(commands.CommitWindow) + 1
     interrupted = [*STORED_COMMANDS[:index], *DETOUR, *STORED_COMMANDS[index:]]
     assert rebuild_chain(interrupted) == rebuild_chain(STORED_COMMANDS)
+
+
+def test_snapshot_is_unusable_without_the_chain_of_the_suspended_run(tmp_path):
+    files, entries = ReplicaFiles(tmp_path), list(read_ledger(LEDGER_PATH))
+    state = ClusterState()
+    for entry in filter(lambda entry: entry.payload, entries):
+        state.apply_command(commands.decode_record(entry.payload).command, entry.payload)
+    apply_commands(state, [EVALUATION])
+    state.applied_term, state.applied_term_nonce = entries[0].term_id
+    with mock.patch("gpsl.ledger.replica_files.read_entries", side_effect=lambda *_: iter(entries)):
+        files.rebuild_chain(START.run_id, 1, len(entries))
+        files.save_snapshot(state.encode_snapshot())
+        assert files.load_state().suspended_run
+        files.get_chain_path(START.run_id).unlink()
+        assert files.load_state().run is None

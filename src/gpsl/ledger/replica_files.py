@@ -101,7 +101,7 @@ class ReplicaFiles:
         entry = next(read_entries(self.consensus_directory, state.applied_index, state.applied_index))
         if entry.term_id != (term_id := (state.applied_term, state.applied_term_nonce)):
             raise GpslError(f"log entry {entry.index} has term and nonce {entry.term_id}, not {term_id}")
-        if (run := state.run) and run.link_count:  # A gateway verifies the earlier links that it reads.
+        for run in state.list_extensible_runs():  # A gateway verifies the earlier links that it reads.
             chain = ChainFile(self.get_chain_path(run.run_id), is_writable=True)
             if (
                 chain.get_link_count() < run.link_count

@@ -121,6 +121,10 @@ class ClusterState(msgspec.Struct):
         starts = [(past.first_log_index, past.run_id) for past in self.past_runs]
         return max((start for start in starts if start[0] < start_index), default=(0, b""))[1]
 
+    def list_extensible_runs(self) -> list[RunState]:
+        """Return the runs with a chain to which later entries may append."""
+        return [run for run in (self.run, self.suspended_run) if run and run.link_count]
+
     def allows_row_storage(self, client: int) -> bool:
         return self.clients[client].policy.allows_row_storage
 

@@ -193,8 +193,10 @@ class History:
                 is_committed = self.run.continuation_count > int(request.request_id.split(b":")[-1])
             case api.ChangeSettings():
                 command = commands.ChangeSettings(request.values, request_id=request.request_id)
-                is_committed = command in new_commands or all(
-                    getattr(self.run.cluster_settings, key) == value for key, value in request.values.items()
+                start_count = sum(isinstance(c, commands.StartRun | commands.ReopenRun) for c in new_commands)
+                is_committed = command in new_commands or any(
+                    all(getattr(run.cluster_settings, key) == value for key, value in request.values.items())
+                    for run in list(self.runs.values())[-1 - start_count :]  # Current during the request.
                 )
             case api.StopRun():
                 is_committed = any(run.is_finished for run in self.runs.values())

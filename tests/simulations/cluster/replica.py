@@ -82,8 +82,9 @@ class DerivedFiles:
                 entry, _ = next(scan_log(file_system, state.applied_index, state.applied_index))
             except StorageError:
                 entry = None
-            link_count = state.run.link_count if state.run else 0
-            if entry and entry.term == state.applied_term and chain.get_link_count() >= link_count:
+            runs = state.list_extensible_runs()
+            has_links = all(self.chains[run.run_id].get_link_count() >= run.link_count for run in runs)
+            if entry and entry.term == state.applied_term and has_links:
                 return state
         self.chains.clear()
         return ClusterState()

@@ -26,7 +26,9 @@ class InjectorWithoutStops(ClusterFaultInjector):
         """A stopped run cannot continue."""
 
 
-@pytest.mark.parametrize("seed", [1, 2, *(pytest.param(s, marks=pytest.mark.slow) for s in range(3, 13))])
+@pytest.mark.parametrize(
+    "seed", [1, 2, 7026, 7066, *(pytest.param(s, marks=pytest.mark.slow) for s in range(3, 13))]
+)
 def test_run_continues_after_an_evaluation_under_random_faults(tmp_path, monkeypatch, seed):
     scenario = draw_scenario(seed)
     first = replace(scenario.runs[0], training=replace(scenario.runs[0].training, max_steps=6, epochs=4))
