@@ -92,7 +92,7 @@ def test_damaged_split_is_named_and_kept(tmp_path):
 
 def test_signal_to_a_forked_worker_does_not_stop_the_client():
     program = """
-import asyncio, multiprocessing, time
+import asyncio, multiprocessing, threading
 from datetime import datetime
 from unittest.mock import Mock
 from gpsl.client import daemon
@@ -103,10 +103,11 @@ async def terminate_worker():
     daemon._start_runner = lambda *_: Mock(needs_restart=asyncio.Event())
     client = asyncio.create_task(daemon.serve_client(Mock(), Mock(restart_state=None), datetime(3000, 1, 1)))
     await asyncio.sleep(0)
-    worker = multiprocessing.get_context("fork").Process(target=time.sleep, args=[2])
+    worker = multiprocessing.get_context("fork").Process(target=threading.Event().wait)
     worker.start()
     worker.terminate()
-    worker.join()
+    worker.join(60)
+    worker.kill()  # It never exits by itself.
     await asyncio.sleep(0.1)
     assert worker.exitcode == -15 and not client.done()
 

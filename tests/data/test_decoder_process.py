@@ -1,8 +1,11 @@
 import os
-import subprocess
+import signal
 import sys
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
+from multiprocessing.connection import Connection
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -22,6 +25,14 @@ def write_compressed_dicom(path):
 
 def assert_image_loads(path):
     np.testing.assert_allclose(load_image(path, HEIGHT, WIDTH), EXPECTED, atol=0.51 / 4095)
+
+
+def replace_poll(monkeypatch, poll):
+    """The timeout of 1 s is measured by `poll`, which need not count the real time of a decoding."""
+    monkeypatch.setattr(decoder_process, "DECODE_TIMEOUT_S", 1)
+    monkeypatch.setattr(
+        decoder_process, "Connection", type("ScriptedConnection", (Connection,), {"poll": poll})
+    )
 
 
 @pytest.mark.parametrize(
@@ -65,9 +76,20 @@ def test_child_that_cannot_start_is_an_error_of_the_host(tmp_path, monkeypatch):
 def test_stalled_storage_does_not_time_out(tmp_path, monkeypatch):
     WRITERS["png-8"](tmp_path / "image")
     expected = load_image(tmp_path / "image", 8, 8)
-    monkeypatch.setattr(decoder_process, "DECODE_TIMEOUT_S", 1)
     os.mkfifo(tmp_path / "stalled")
-    threading.Timer(1.2, (tmp_path / "stalled").write_bytes, [(tmp_path / "image").read_bytes()]).start()
+    is_available = threading.Event()
+
+    def end_stall():
+        is_available.set()
+        (tmp_path / "stalled").write_bytes((tmp_path / "image").read_bytes())
+
+    # Only the stall takes time: each poll during it expires at once.
+    replace_poll(
+        monkeypatch, lambda connection, _: is_available.is_set() and Connection.poll(connection, None)
+    )
+    timer = threading.Timer(1.2, end_stall)
+    timer.daemon = True
+    timer.start()
     np.testing.assert_array_equal(load_image(tmp_path / "stalled", 8, 8), expected)
 
 
@@ -111,22 +133,45 @@ def test_file_that_timed_out_is_decoded_again_only_after_a_change(tmp_path, monk
     assert pool.load_image(write_compressed_dicom(path), 8, 8).shape == (8, 8)
 
 
-@pytest.mark.parametrize("pauses_client", [False, True])
-def test_pause_does_not_count_toward_the_timeout(tmp_path, monkeypatch, pauses_client):
+def test_pause_of_the_client_does_not_count_toward_the_timeout(tmp_path, monkeypatch):
+    pauses_s = [1.1]
+
+    def poll(connection, timeout_s):
+        if pauses_s:
+            time.sleep(pauses_s.pop())
+            return False
+        return Connection.poll(connection, None)
+
+    replace_poll(monkeypatch, poll)
+    path = write_compressed_dicom(tmp_path / "image")
+    assert decoder_process.DecoderPool().load_image(path, 8, 8).shape == (8, 8)
+    assert not pauses_s
+
+
+def test_pause_of_the_decoder_does_not_count_toward_the_timeout(tmp_path, monkeypatch):
     (tmp_path / "sitecustomize.py").write_text(
-        "import os, subprocess, pydicom\n"
+        "import signal, pydicom\n"
         "read = pydicom.dcmread\n"
         "def read_after_pause(file, **options):\n"
-        f"    process_id = os.{'getppid' if pauses_client else 'getpid'}()\n"
-        "    command = f'sleep .1; kill -STOP {process_id}; sleep 2.1; kill -CONT {process_id}; sleep .1'\n"
-        "    subprocess.run(command, shell=True)\n"
+        "    signal.raise_signal(signal.SIGSTOP)\n"
         "    pydicom.dcmread = read\n"
         "    return read(file, **options)\n"
         "pydicom.dcmread = read_after_pause"
     )
     monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
-    code = (
-        "import pathlib, sys; from gpsl.data import decoder_process; decoder_process.DECODE_TIMEOUT_S = 2\n"
-        "decoder_process.DecoderPool().load_image(pathlib.Path(sys.argv[1]), 8, 8)"
-    )
-    subprocess.run([sys.executable, "-c", code, write_compressed_dicom(tmp_path / "image")], check=True)
+    child, clock = decoder_process._start_decoder(), SimpleNamespace(now=0.0)
+    monkeypatch.setattr(decoder_process, "_start_decoder", lambda: child)
+
+    def poll(connection, timeout_s):
+        os.waitid(os.P_PID, child.process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+        clock.now += timeout_s
+        if clock.now < 10 * decoder_process.DECODE_TIMEOUT_S:
+            return False
+        child.process.send_signal(signal.SIGCONT)
+        return Connection.poll(connection, None)
+
+    replace_poll(monkeypatch, poll)
+    path = write_compressed_dicom(tmp_path / "image")
+    assert decoder_process.DecoderPool().load_image(path, 8, 8).shape == (8, 8)
+    assert clock.now >= 10 * decoder_process.DECODE_TIMEOUT_S
+    child.kill()

@@ -3,9 +3,11 @@
 import asyncio
 import contextlib
 import hashlib
+import selectors
+import socket
+import time
 
 import pytest
-import uvloop
 
 from gpsl.consensus.replica_set import ReplicaAddress
 from gpsl.deployment.bundle import load_bundle
@@ -31,6 +33,59 @@ CONTENT = bytes(int(2 * IDLE_TIMEOUT_S * MBIT_PER_S * 1e6 / 8))
 UPLOAD = api.StartRun(bytes(16), RunSettings(), memoryview(CONTENT), None)
 
 
+class IdleTimeSelector(selectors.DefaultSelector):
+    """Counts the time that it waits, up to each `timeout`. A computation or a pause adds nothing to it."""
+
+    now = 0.0
+
+    def select(self, timeout=None):
+        started_at = time.monotonic()
+        events = super().select(timeout)
+        self.now += min(time.monotonic() - started_at, timeout or 0.0)
+        return events
+
+
+class VirtualTimeLoop(asyncio.SelectorEventLoop):
+    def __init__(self):
+        super().__init__(IdleTimeSelector())
+
+    def time(self):
+        return self._selector.now
+
+    def run_in_executor(self, executor, function, *arguments):
+        """The clock would advance while another thread is starved."""
+        future = self.create_future()
+        future.set_result(function(*arguments))
+        return future
+
+
+class LoopLimiter(BandwidthLimiter):
+    """Relays on the event loop instead of in threads, so that the link and the timers share one clock."""
+
+    def relay_socket(self, remote, on_download):
+        remote.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, int(self._buffer_bytes))
+        outer, inner = socket.socketpair()
+        inner.setblocking(False)
+        self._relay = asyncio.create_task(self._run_relay(inner, remote, on_download))
+        return outer
+
+    async def _run_relay(self, local, remote, on_download):
+        with local, remote:
+            await asyncio.gather(
+                self._copy_bytes(local, remote, lambda: None), self._copy_bytes(remote, local, on_download)
+            )
+
+    async def _copy_bytes(self, source, target, on_data):
+        loop = asyncio.get_running_loop()
+        with contextlib.suppress(OSError):
+            while data := await loop.sock_recv(source, self._chunk_bytes):
+                on_data()
+                await asyncio.sleep(len(data) * 8 / (MBIT_PER_S * 1e6))
+                await loop.sock_sendall(target, data)
+        with contextlib.suppress(OSError):
+            target.shutdown(socket.SHUT_RDWR)
+
+
 def call_gateway(directory, request, reply):
     """Send `request` to a gateway whose coordinator answers with `reply`, unless that is None."""
     provision_cluster(directory / "bundles", [ReplicaAddress(LOOPBACK)], ["North"], "module:Task", 400)
@@ -50,14 +105,17 @@ def call_gateway(directory, request, reply):
             0,
             ssl=context,
         )
+        # A larger buffer would take the whole download, which would then outlast a closed connection.
+        server.sockets[0].setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 2**15)
         with contextlib.closing(server):
             operator = Operator(
                 load_bundle(directory / "bundles/operator", "operator"), [server.sockets[0].getsockname()]
             )
-            operator._connector = Connector(limiter=BandwidthLimiter(MBIT_PER_S))
+            operator._connector = Connector(limiter=LoopLimiter(MBIT_PER_S))
             return await operator.call_replica(0, request, IDLE_TIMEOUT_S)
 
-    return uvloop.run(serve_gateway())
+    with asyncio.Runner(loop_factory=VirtualTimeLoop) as runner:
+        return runner.run(serve_gateway())
 
 
 def test_a_slow_upload_completes(tmp_path):
@@ -65,11 +123,12 @@ def test_a_slow_upload_completes(tmp_path):
 
 
 def test_a_slow_download_completes(tmp_path):
-    digest = hashlib.sha256(CONTENT).digest()
+    content = 2 * CONTENT  # More than the sockets' buffers is left at the gateway's timeout.
+    digest = hashlib.sha256(content).digest()
     path = ReplicaFiles(tmp_path).consensus_directory / get_blob_path(digest)
     path.parent.mkdir(parents=True)
-    path.write_bytes(CONTENT)
-    assert call_gateway(tmp_path, api.ReadBlob(digest), None).content == CONTENT
+    path.write_bytes(content)
+    assert call_gateway(tmp_path, api.ReadBlob(digest), None).content == content
 
 
 def test_heartbeats_do_not_hide_a_coordinator_that_never_answers(tmp_path):

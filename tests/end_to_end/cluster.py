@@ -26,6 +26,8 @@ from gpsl.simulation.directory import SimulationDirectory
 from gpsl.simulation.population import build_population
 from gpsl.simulation.workload import Workload
 from gpsl.transport.tls import Credentials
+from tests.end_to_end.clocked_cluster import ClockedCluster
+from tests.end_to_end.replica_clock import ReplicaClock
 from tests.end_to_end.stored_windows import read_stored_windows
 from tests.training.tasks import TASK_NAME
 
@@ -127,8 +129,9 @@ def assert_same_result(actual, expected):
 class Cluster:
     """The event loop runs only inside `run`, which every method that waits calls."""
 
-    def __init__(self, root, replica_count, round_trip_ms=0):
+    def __init__(self, root, replica_count, round_trip_ms=0, has_clock=False):
         self.directory = SimulationDirectory(root)
+        self.clock = ReplicaClock(root) if has_clock else None
         self.run_id = None
         self._runner = asyncio.Runner(loop_factory=uvloop.new_event_loop)
         self._workload = msgspec.convert(
@@ -145,7 +148,8 @@ class Cluster:
         async def create_processes():
             population = build_population(self._workload.population, 1)
             options = LaunchOptions(host_count=1, gateway_count=1)
-            return LocalCluster(self._workload, population, self.directory, options)
+            cluster_class = ClockedCluster if self.clock else LocalCluster
+            return cluster_class(self._workload, population, self.directory, options)
 
         with contextlib.ExitStack() as stack:
             stack.enter_context(self._runner)

@@ -13,6 +13,7 @@ import safetensors.torch
 
 from gpsl.audit.ledger_file import read_ledger
 from tests.end_to_end.cluster import BATCH_SIZE, POLL_INTERVAL_S, SAMPLE_COUNTS, WAIT_TIMEOUT_S, read_run
+from tests.end_to_end.replica_clock import ReplicaClock
 from tests.training.tasks import TASK_NAME
 
 REPOSITORY_ROOT = Path(__file__).parents[2]
@@ -61,13 +62,20 @@ class Simulation:
                 for header, table in sections
             )
         )
+        self.main_module = "gpsl"
         self._marker = uuid.uuid4().hex
+
+    def allow_timeouts(self, no_contact):
+        """Before the start, apply `ReplicaClock.allow_timeouts` to the whole run."""
+        self.main_module = "tests.end_to_end.clocked_cluster"
+        ReplicaClock(self.output_directory).allow_timeouts(no_contact)
 
     @contextlib.contextmanager
     def start(self, *overrides):
         arguments = [self.workload_path, "--output-dir", self.output_directory, "--hosts", "1"]
+        arguments += [f"--set={override}" for override in overrides]
         with subprocess.Popen(
-            [sys.executable, "-m", "gpsl", "simulate", *arguments, *(f"--set={o}" for o in overrides)],
+            [sys.executable, "-m", self.main_module, "simulate", *arguments],
             cwd=REPOSITORY_ROOT,
             env=os.environ | {"GPSL_TEST_MARKER": self._marker},
             stdout=subprocess.PIPE,

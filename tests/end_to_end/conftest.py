@@ -6,7 +6,7 @@ from tests.end_to_end.cluster import CLIENT_COUNT, Cluster
 
 @pytest.fixture(scope="session")
 def shared_cluster(tmp_path_factory):
-    with Cluster(tmp_path_factory.mktemp("cluster"), replica_count=1) as cluster:
+    with Cluster(tmp_path_factory.mktemp("cluster"), replica_count=1, has_clock=True) as cluster:
         yield cluster
 
 
@@ -17,3 +17,4 @@ def cluster(shared_cluster):
     if shared_cluster.run_id:
         shared_cluster.call_leader(api.StopRun())
     shared_cluster.act_on_clients("start", range(CLIENT_COUNT))
+    shared_cluster.clock.reset_state()

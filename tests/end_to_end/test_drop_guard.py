@@ -4,7 +4,10 @@ import json
 
 import pytest
 
+from gpsl.client.connection.runner import Dialer
 from gpsl.ledger import commands
+from gpsl.protocol import client_messages as wire
+from gpsl.protocol import error_codes
 from gpsl.protocol import operator_messages as api
 from tests.audit.recorded_run import get_verdict
 from tests.end_to_end.cluster import CLIENT_COUNT, SAMPLE_COUNTS, Cluster, assert_same_result
@@ -56,10 +59,12 @@ def list_dropped_counts(result):
 @pytest.mark.parametrize("client", [0, pytest.param(5, marks=pytest.mark.slow)], ids=["largest", "smallest"])
 def test_run_waits_for_a_client_that_is_offline_at_the_start(expected, cluster, client):
     cluster.act_on_clients("kill", [client])
+    cluster.clock.allow_timeouts(no_contact=[client])
     cluster.start_run(epochs=2, cluster=SHORT_TIMEOUT)
     status = cluster.wait_for_block()
     assert "no sample count is known for 1 of the clients" in status.leader.blocked_reason
     assert (status.run.committed_steps, status.leader.timed_out_clients) == (0, [str(client)])
+    cluster.clock.allow_timeouts()
     cluster.act_on_clients("start", [client])
     assert_same_result(cluster.finish_run(), expected)
 
@@ -67,9 +72,11 @@ def test_run_waits_for_a_client_that_is_offline_at_the_start(expected, cluster, 
 def train_first_epoch_without_largest_client(cluster):
     """Return the `EpochLoss` of both epochs, on which status and the audit agree."""
     cluster.act_on_clients("kill", [0])
+    cluster.clock.allow_timeouts(no_contact=[0])
     cluster.start_run(cluster=SHORT_TIMEOUT)
     assert cluster.accept_loss() == api.GuardedLoss(["0"])
     cluster.finish_run()  # A client that started earlier would enter the first epoch.
+    cluster.clock.allow_timeouts()
     cluster.act_on_clients("start", [0])
     cluster.wait_until(lambda status: status.leader.connected_clients == CLIENT_COUNT)
     cluster.call_leader(api.ContinueRun(b"request", epochs=2))
@@ -87,7 +94,7 @@ def test_client_that_the_operator_started_without_is_reported_and_enters_the_nex
 
 @pytest.mark.slow
 def test_absent_client_that_never_reported_its_size_is_reported_as_unknown(tmp_path):
-    with Cluster(tmp_path, replica_count=1) as cluster:
+    with Cluster(tmp_path, replica_count=1, has_clock=True) as cluster:
         losses = train_first_epoch_without_largest_client(cluster)
     assert [(loss.unknown_client_count, loss.is_complete) for loss in losses] == [(1, False), (0, True)]
     assert "1 clients of unknown size" in str(losses[0])
@@ -97,9 +104,11 @@ def test_absent_client_that_never_reported_its_size_is_reported_as_unknown(tmp_p
 @pytest.mark.usefixtures("expected")  # In that run, client 0 reports its sample count.
 def test_client_that_the_operator_started_without_enters_the_running_epoch(cluster):
     cluster.act_on_clients("kill", [0])
+    cluster.clock.allow_timeouts(no_contact=[0])
     cluster.start_run(epochs=2, cluster=SHORT_TIMEOUT, pause_step=4, is_awaited=False)
     assert cluster.accept_loss() == api.GuardedLoss(["0"])
     assert cluster.wait_for_pause().run.dropped_samples == SAMPLE_COUNTS[0]
+    cluster.clock.allow_timeouts()
     cluster.act_on_clients("start", [0])
     cluster.wait_until(lambda status: not status.run.departures)
     cluster.resume_run()
@@ -129,11 +138,14 @@ def test_client_without_samples_is_named(cluster):
 @pytest.mark.slow
 def test_client_whose_timeout_was_accepted_returns_by_itself(cluster):
     sample_counts = [1200, 100, 300, 0, 0, 0]
+    cluster.clock.allow_timeouts()
     cluster.start_run({"sample_counts": sample_counts}, pause_step=10, window_steps=10, cluster=SHORT_TIMEOUT)
     cluster.act_on_clients("kill", [1])
+    cluster.clock.allow_timeouts(no_contact=[1])
     cluster.call_leader(api.PauseRun(20))
     assert cluster.accept_loss() == api.GuardedLoss(["1"])
     assert cluster.wait_for_pause().run.dropped_samples > 0
+    cluster.clock.allow_timeouts()
     cluster.act_on_clients("start", [1])
     cluster.wait_until(lambda status: not status.run.departures)
     cluster.resume_run()
@@ -143,9 +155,12 @@ def test_client_whose_timeout_was_accepted_returns_by_itself(cluster):
 @pytest.mark.slow
 def test_client_whose_outage_outlasted_the_timeout_returns_by_itself(cluster, task, storage):
     task |= {"sample_counts": [1200, 60, 300, 0, 0, 0]}
+    cluster.clock.allow_timeouts()
     cluster.start_run(task, pause_step=10, window_steps=10, cluster=SHORT_TIMEOUT)
     storage.write_content({"1": ["missing", list(range(60))]})
+    cluster.clock.allow_timeouts(no_progress=[1])
     assert [d.reason for d in cluster.resume_run(20).run.departures] == ["no_progress"]
+    cluster.clock.allow_timeouts()
     storage.write_content({})
     cluster.wait_until(lambda status: not status.run.departures)
     cluster.resume_run()
@@ -174,12 +189,15 @@ def test_outage_drops_no_sample(expected, cluster, task, storage, error, indices
 @pytest.mark.parametrize("is_accepted", [False, True])
 @pytest.mark.slow
 def test_lost_mount_waits_for_its_return_or_the_operator(expected, cluster, task, storage, is_accepted):
+    cluster.clock.allow_timeouts()
     cluster.start_run(task, pause_step=4, epochs=2, cluster=SHORT_TIMEOUT)
     storage.write_content({"0": ["missing", MOUNT_INDICES]})
+    cluster.clock.allow_timeouts(no_progress=[0])
     cluster.resume_run()
     status = cluster.wait_for_block()
     assert status.leader.guarded_loss == api.GuardedLoss(unreadable_clients=["0"])
     assert status.run.dropped_samples == 0
+    cluster.clock.allow_timeouts()
     if is_accepted:
         cluster.accept_loss()
         result = cluster.finish_run()
@@ -192,14 +210,17 @@ def test_lost_mount_waits_for_its_return_or_the_operator(expected, cluster, task
 
 @pytest.mark.slow
 def test_shorter_sample_list_holds_the_next_epoch_until_it_is_complete(expected, cluster, task, overrides):
+    cluster.clock.allow_timeouts()
     cluster.start_run(task, pause_step=4, epochs=2, cluster=SHORT_TIMEOUT)
     overrides.write_content({"sample_counts": [100, *SAMPLE_COUNTS[1:]]})
+    cluster.clock.allow_timeouts(no_progress=[0])
     cluster.resume_run()
     status = cluster.wait_for_block()
     assert (status.run.epoch, status.leader.guarded_loss) == (
         0,
         api.GuardedLoss(missing_sample_counts={"0": 140}),
     )
+    cluster.clock.allow_timeouts()
     overrides.write_content({})
     assert_same_result(cluster.finish_run(), expected)
 
@@ -220,24 +241,49 @@ def test_accepted_shortfall_is_reported_in_every_later_epoch(cluster, task, over
 )
 @pytest.mark.slow
 def test_client_that_restarts_with_other_data_is_not_used(expected, cluster, task, overrides, change):
+    cluster.clock.allow_timeouts()
     cluster.start_run(task, pause_step=4, epochs=2, cluster=SHORT_TIMEOUT)
     overrides.write_content(change)
+    cluster.clock.allow_timeouts(no_progress=[0])
     cluster.act_on_clients("start", [0])
     cluster.resume_run()
     status = cluster.wait_for_block()
     assert "differs from the sample list" in status.leader.client_problems["0"]
     assert (status.run.committed_steps, status.run.dropped_samples) == (4, 0)
+    cluster.clock.allow_timeouts()
     overrides.write_content({})
     assert_same_result(cluster.finish_run(), expected)
 
 
+class RefusalCounter(Dialer):
+    """Its client dials again after each heartbeat interval of `SHORT_TIMEOUT`, whatever the run's is."""
+
+    refusal_count = 0
+
+    def create_connection(self, replica, on_message, on_close):
+        def handle_message(message):
+            on_message(message)
+            if isinstance(message, wire.Refusal) and message.code == error_codes.SECOND_PROCESS:
+                self.refusal_count += 1
+                on_message(wire.HeartbeatInterval(wire.get_heartbeat_interval_s(TIMEOUT_S)))
+
+        return super().create_connection(replica, handle_message, on_close)
+
+    def wait_for_refusals(self, cluster):
+        expected_count = self.refusal_count + 2 * wire.SILENT_HEARTBEAT_LIMIT
+        cluster.poll_until(lambda: self.refusal_count >= expected_count)
+
+
 def test_second_host_with_a_clients_bundle_is_refused_and_named(expected, cluster, task, overrides, tmp_path):
-    cluster.start_run(task, pause_step=4, epochs=2, cluster=SHORT_TIMEOUT)
+    """A silent first host loses its session, which tests/replica/gateway/test_gateway.py counts in ticks."""
+    cluster.start_run(task, pause_step=4, epochs=2)
     overrides.write_content({"data_seeds": {"0": 99}})
-    with cluster.run_client_here(0, tmp_path, tmp_path):
+    with cluster.run_client_here(0, tmp_path, tmp_path, dialer := RefusalCounter()):
+        dialer.wait_for_refusals(cluster)
         status = cluster.wait_until(lambda status: status.leader.client_problems)
         assert "two processes use its bundle" in status.leader.client_problems["0"]
         cluster.resume_run(40)
+        dialer.wait_for_refusals(cluster)
         overrides.write_content({})
         cluster.resume_run()
         assert_same_result(cluster.finish_run(), expected)

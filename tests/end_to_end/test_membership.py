@@ -121,17 +121,20 @@ def test_long_outage_of_the_smallest_clients_trips_the_drop_guard(cluster, resol
     """The two clients hold under 5% of the samples, and go silent at different times."""
     sample_counts = [240, 60, 50, 40, 9, 8]
     settings = {"departure_timeout_s": DEPARTURE_TIMEOUT_S}
+    cluster.clock.allow_timeouts()
     cluster.start_run({"sample_counts": sample_counts}, pause_step=2, cluster=settings)
     with cluster.freeze_clients([4]):
         cluster.resume_run()
         cluster.sleep(DEPARTURE_TIMEOUT_S / 8)
         with cluster.freeze_clients([5]):
+            cluster.clock.allow_timeouts(no_contact=[4, 5])
             status = cluster.wait_until(lambda s: len(s.leader.timed_out_clients) == 2 or s.run.departures)
             assert not status.run.departures
             assert status.leader.timed_out_clients == ["4", "5"]
             assert "drop guard: 2 of 6 clients with 17 of 407 samples" in status.leader.blocked_reason
             if resolution == "operator_drop":
                 cluster.call_leader(api.DropClients(["4", "5"]))
+            cluster.clock.allow_timeouts()
     result = cluster.finish_run()
     departures = [(departure.client, departure.reason) for departure in result.list_departures()]
     assert departures == ([] if resolution == "return" else [(4, "operator"), (5, "operator")])
@@ -141,19 +144,24 @@ def test_long_outage_of_the_smallest_clients_trips_the_drop_guard(cluster, resol
 
 def test_nobody_is_dropped_when_an_outage_that_tripped_the_guard_ends_gradually(cluster):
     settings = {"departure_timeout_s": DEPARTURE_TIMEOUT_S}
+    cluster.clock.allow_timeouts()
     cluster.start_run({"sample_counts": [240, 60, 50, 40, 9, 8]}, pause_step=2, cluster=settings)
     with cluster.freeze_clients([4]):
         with cluster.freeze_clients([5]):
+            cluster.clock.allow_timeouts(no_contact=[4, 5])
             cluster.resume_run()
             cluster.wait_until(lambda status: len(status.leader.timed_out_clients) == 2)
+            cluster.clock.allow_timeouts()
         cluster.wait_until(lambda status: not status.leader.blocked_reason)
     assert not cluster.finish_run().list_departures()
 
 
 @pytest.mark.slow
 def test_one_small_silent_client_departs_after_the_timeout(cluster):
+    cluster.clock.allow_timeouts()
     cluster.start_run(pause_step=2, cluster={"departure_timeout_s": DEPARTURE_TIMEOUT_S})
     cluster.act_on_clients("kill", [4])
+    cluster.clock.allow_timeouts(no_contact=[4])
     cluster.resume_run()
     result = cluster.finish_run()
     (departure,) = result.list_departures()

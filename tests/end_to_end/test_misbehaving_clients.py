@@ -185,10 +185,12 @@ def test_silently_dead_connection_is_replaced_before_the_timeout(expected, clust
     ],
 )
 def test_client_that_makes_no_progress_is_named_and_departs(cluster, dialer, fault):
+    cluster.clock.allow_timeouts()
     cluster.start_run(pause_step=4, cluster={"departure_timeout_s": 3, "max_drop_fraction": 0.2})
     dialer.fault = fault
     cluster.resume_run()
     cluster.wait_until(lambda status: [awaited.client for awaited in status.leader.awaited] == [str(CLIENT)])
+    cluster.clock.allow_timeouts(no_progress=[CLIENT])
     result = cluster.finish_run()
     departures = result.list_departures()
     assert {(d.client, d.reason, d.step) for d in departures[:1]} == {(CLIENT, "no_progress", 4)}

@@ -11,6 +11,7 @@ import tempfile
 import pytest
 
 from gpsl.consensus.log_segments import read_entries
+from gpsl.consensus.metadata import LogSummary, read_metadata
 from gpsl.ledger.chain import ChainFile
 from gpsl.protocol import operator_messages as api
 from gpsl.storage.blobs import find_blob, get_blob_path, read_blob
@@ -52,6 +53,17 @@ def wait_for_catch_up(cluster, step):
         wait_for_replica(
             cluster, replica, lambda s: s.role != "recovering" and s.run and s.run.committed_steps >= step
         )
+
+
+def wait_for_checkpoints(cluster):
+    """Wait until each replica's checkpoint covers the entries that the leader has applied."""
+    index = cluster.wait_until(lambda status: True).applied_index
+    file_systems = [
+        LocalFileSystem(cluster.directory.get_replica_state(replica) / "consensus") for replica in range(3)
+    ]
+    cluster.poll_until(
+        lambda: all(read_metadata(files, LogSummary)[0].index >= index for files in file_systems)
+    )
 
 
 def get_client_link_counts(cluster):
@@ -159,7 +171,7 @@ def test_wiped_follower_catches_up_from_a_leader_with_a_corrupt_log_record(expec
     cluster, processes = replicated, replicated.processes
     cluster.start_run(TASK, pause_step=40, epochs=2)
     wait_for_catch_up(cluster, 40)
-    cluster.sleep(OBSERVATION_S)  # Every replica writes a checkpoint, so a restart skips the old records.
+    wait_for_checkpoints(cluster)  # A restart then skips the old records.
     for action in (processes.kill_replica, processes.start_replica):  # This empties the entry caches.
         for replica in range(3):
             action(replica)

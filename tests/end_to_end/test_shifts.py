@@ -1,8 +1,9 @@
 """Clients in shifts that never overlap train the weights of an always-online run without a store."""
 
+import shutil
+
 import pytest
 import torch
-from msgspec.structs import replace
 
 from gpsl.ledger import commands
 from gpsl.simulation.population import build_population
@@ -24,15 +25,20 @@ def list_off_periods():
 
 @pytest.mark.slow
 def test_three_shifts_drop_only_the_unreadable_samples(tmp_path_factory):
-    (_, expected), (summary, result) = (
+    online, in_shifts = (
         Simulation(
             tmp_path_factory.mktemp("shifts"),
             off_periods=off_periods,
             training=TRAINING | {"max_prefetch_bytes": store_bytes},
             population=POPULATION,
-        ).run_to_end()
+        )
         for off_periods, store_bytes in (([], 0), (list_off_periods(), 2**26))
     )
+    _, expected = online.run_to_end()
+    # The per-sample keys in `samples_digest` are salted with the clients' private keys.
+    shutil.copytree(online.output_directory / "bundles", in_shifts.output_directory.parent / "bundles")
+    in_shifts.main_module = "tests.end_to_end.copied_bundles"
+    summary, result = in_shifts.run_to_end()
     population = build_population(PopulationSettings(**POPULATION), seed=1)
     unreadable_count = sum(len(population.draw_unreadable_indices(client)) for client in range(6))
     assert summary["dropped_samples"] == 3 * unreadable_count > 0 and summary["borrowed_samples"]
@@ -41,5 +47,4 @@ def test_three_shifts_drop_only_the_unreadable_samples(tmp_path_factory):
         r.list_commands(commands.RecordEvaluation)[-1] for r in (result, expected)
     )
     assert len(evaluation.clients) == 6 and evaluation.samples_digest
-    # The per-sample keys are salted with the clients' private keys, which differ between two clusters.
-    assert replace(evaluation, samples_digest=expected_evaluation.samples_digest) == expected_evaluation
+    assert evaluation == expected_evaluation

@@ -156,27 +156,31 @@ def test_membership_faults_appear_in_the_output_and_the_summary(tmp_path):
 
 @pytest.mark.slow
 @pytest.mark.parametrize(
-    ("replica_count", "faults", "cause"),
+    ("replica_count", "faults", "killed_clients", "cause"),
     [
-        (1, [(5, "kill", "smallest:3")], "drop guard"),
-        (3, [(5, "kill", "follower"), (9, "kill", "leader")], "unreachable"),
+        (1, [(5, "kill", "smallest:3")], [3, 4, 5], "drop guard"),
+        (3, [(5, "kill", "follower"), (9, "kill", "leader")], [], "unreachable"),
     ],
 )
-def test_permanent_outage_ends_the_simulation_with_its_cause(tmp_path, replica_count, faults, cause):
+def test_permanent_outage_ends_the_simulation_with_its_cause(
+    tmp_path, replica_count, faults, killed_clients, cause
+):
     settings = {"replicas": replica_count, "departure_timeout_s": 3}
     simulation = Simulation(tmp_path, faults, cluster=settings, network={"round_trip_ms": 60})
+    simulation.allow_timeouts(no_contact=killed_clients)
     assert cause in simulation.run_to_error()
 
 
 @pytest.mark.slow
 @pytest.mark.parametrize(
-    ("fault", "client"),
-    [((30, "wipe_disk", [1]), 1), ((101, "wipe_disk", [0], 1), 0)],
+    ("fault", "client", "lost_clients"),
+    [((30, "wipe_disk", [1]), 1, [1]), ((101, "wipe_disk", [0], 1), 0, [])],
     ids=["permanent", "after_the_last_step"],
 )
-def test_wiped_client_that_does_not_reconnect_passes_the_audit(tmp_path, fault, client):
+def test_wiped_client_that_does_not_reconnect_passes_the_audit(tmp_path, fault, client, lost_clients):
     settings = {"departure_timeout_s": 3, "max_drop_fraction": 1.0}
     simulation = Simulation(tmp_path, [fault], training={"epochs": 2}, cluster=settings)
+    simulation.allow_timeouts(no_contact=lost_clients)
     summary, _ = simulation.run_to_end()
     assert summary["faults_fired"] == 1
     assert list(simulation.output_directory.glob(f"records/{client}/*/chain?*"))

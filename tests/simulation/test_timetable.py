@@ -1,12 +1,20 @@
+import asyncio
 import math
+from types import SimpleNamespace
 
 import pytest
 
 from gpsl.settings import load_toml
+from gpsl.simulation import faults
 from gpsl.simulation.population import build_population
 from gpsl.simulation.timetable import Timetable
 from gpsl.simulation.workload import OffPeriod, PopulationSettings, Workload
 from tests.end_to_end.command import REPOSITORY_ROOT, Simulation
+
+OFF_PERIODS = [
+    {"clients": [0], "duration_s": 3},
+    {"clients": [1], "start_s": 4, "duration_s": 2, "period_s": 6},
+]
 
 
 def build_timetable(*off_periods):
@@ -46,19 +54,47 @@ def test_shifts_workload_has_exactly_one_shift_online():
     ]
 
 
+def test_injector_stops_and_restarts_clients_at_the_times_of_the_timetable(monkeypatch):
+    clock, actions = SimpleNamespace(now=100.0), []
+
+    async def advance_clock(delay_s):
+        clock.now += delay_s
+        if len(actions) == 5:
+            raise EOFError
+
+    async def act_on_clients(action, clients):
+        if clients:
+            actions.append((clock.now - 100, action, clients))
+            clock.now += 0.5  # The duration of an action must not delay the next change.
+
+    monkeypatch.setattr(faults, "time", SimpleNamespace(monotonic=lambda: clock.now))
+    monkeypatch.setattr(faults, "asyncio", SimpleNamespace(sleep=advance_clock))
+    workload = SimpleNamespace(faults=[], off_periods=[OffPeriod(**period) for period in OFF_PERIODS])
+    population = build_population(PopulationSettings(3, 30), seed=1)
+    injector = faults.FaultInjector(workload, population, SimpleNamespace(act_on_clients=act_on_clients))
+    assert injector.off_clients == {0}
+    with pytest.raises(EOFError):
+        asyncio.run(injector.follow_timetable())
+    assert actions == [
+        (3, "start", [0]),
+        (4, "kill", [1]),
+        (6, "start", [1]),
+        (10, "kill", [1]),
+        (12, "start", [1]),
+    ]
+
+
 @pytest.mark.slow
 def test_simulation_with_off_periods_drops_only_the_unreadable_samples(tmp_path):
     population = {"sample_counts": [300, 200, 300], "unreadable_fraction": 0.005}
     simulation = Simulation(
         tmp_path,
-        off_periods=[
-            {"clients": [0], "duration_s": 3},
-            {"clients": [1], "start_s": 4, "duration_s": 2, "period_s": 6},
-        ],
+        off_periods=OFF_PERIODS,
         training={"task": None, "seed": 1},
         population=population,
         network={"round_trip_ms": 150},
     )
+    simulation.main_module = "tests.simulation.stepped_timetable"
     summary, _ = simulation.run_to_end()
     assert "3 s: off periods stop 0 clients and restart 1" in simulation.output
     assert "10 s: off periods stop 1 clients and restart 0" in simulation.output

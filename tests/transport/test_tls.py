@@ -3,9 +3,11 @@ import contextlib
 import random
 import socket
 import ssl
+import threading
 import tracemalloc
 import weakref
 from datetime import UTC, datetime, timedelta
+from types import SimpleNamespace
 
 import msgspec
 import pytest
@@ -101,20 +103,37 @@ def test_server_refuses_foreign_and_expired_certificates(start_server, issue_cre
 
 
 @pytest.mark.parametrize("receiver_index", [0, 1], ids=["server", "client"])
-def test_an_incomplete_record_on_a_slow_link_is_no_silence(issue_credentials, receiver_index):
+def test_an_incomplete_record_on_a_slow_link_is_no_silence(issue_credentials, receiver_index, monkeypatch):
+    clock, limiter = SimpleNamespace(now=0.0), BandwidthLimiter(0.08)
+    monkeypatch.setattr("gpsl.transport.connection.time", SimpleNamespace(monotonic=lambda: clock.now))
+    record, chunk_sizes, is_released = bytes(16_000), [], threading.Event()
+
+    def hold_second_half(byte_count):
+        chunk_sizes.append(byte_count)
+        if sum(chunk_sizes) > len(record) / 2:
+            is_released.wait()
+
     async def send_record():
         ends = [Connection(msgspec.msgpack.Decoder(), messages.append, lambda _: None) for _ in range(2)]
         server_context = build_server_context(issue_credentials("replica", "0")[0])
         client_context = build_client_context(issue_credentials("client", "a")[0])
         async with await start_gateway_server(lambda: ends[0], server_context) as server:
-            connector = Connector(limiter=BandwidthLimiter(0.08))
+            connector = Connector(limiter=limiter)
             await connector.open_connection(server.sockets[0].getsockname(), ends[1], client_context, 30)
             while not ends[0].is_open:
                 await asyncio.sleep(0.01)
-            ends[1 - receiver_index].send(bytes(16_000))
-            while not ends[receiver_index].received_bytes:
-                await asyncio.sleep(0.01)
-            assert not messages and ends[receiver_index].get_silence_s() < 3
+            receiver, clock.now = ends[receiver_index], 100.0
+            received_bytes = receiver.received_bytes
+            (limiter._upload, limiter._download)[receiver_index].take_bytes = hold_second_half
+            ends[1 - receiver_index].send(record)
+            async with asyncio.timeout(60):
+                while receiver.received_bytes == received_bytes:
+                    await asyncio.sleep(0.01)
+                assert not messages and receiver.get_silence_s() == 0
+                is_released.set()
+                while not messages:
+                    await asyncio.sleep(0.01)
+            assert messages == [record]
             for end in ends:
                 end.abort()
 

@@ -356,6 +356,20 @@ def test_queued_error_drops_no_sample_that_a_repeated_request_has_used(is_used):
     assert changes.propose_change.called != is_used
 
 
+@pytest.mark.parametrize("is_dropped", [False, True])
+def test_repeated_error_drops_no_sample_twice(is_dropped):
+    leader, changes = Leader(depth=1), Mock(is_idle=True, submit_change=lambda action: action())
+    changes.seals.is_exposed.return_value = False
+    reports = SampleReports(leader.run, Mock(), changes, Mock())
+    leader.advance_pipeline()
+    reports.handle_unreadable_samples(leader.pipeline, UnreadableResult(0, 1, 0, [0], "", 0), 0.0)
+    if is_dropped:
+        apply_run_command(leader.run, commands.DropSamples(0, 0, [0], "", is_substituted=True), b"")
+    assert reports.errors and leader.pipeline.windows[0].needs_sample(0, 0)  # It is not revised yet.
+    reports.process_errors()
+    assert changes.propose_change.called != is_dropped and not reports.errors
+
+
 def test_report_that_awaits_an_evaluation_postpones_no_timeout(monkeypatch):
     leader, changes, membership = Leader(depth=2), Mock(), Mock()
     changes.seals.is_exposed.return_value = False

@@ -100,6 +100,16 @@ def test_only_an_unfinished_upload_is_no_lack_of_progress(gateway, events):
         assert events[-1].queued_clients == expected_clients
 
 
+def test_second_process_gets_the_session_only_after_the_first_has_become_silent(gateway):
+    first = connect_client(gateway, build_join(process_id=1))
+    for is_alive in [True] * 30 + [False] * wire.SILENT_HEARTBEAT_LIMIT:
+        second = connect_client(gateway, build_join(process_id=2))
+        assert (first.state, second.messages[-1].code) == ("open", error_codes.SECOND_PROCESS)
+        first.received_bytes += is_alive
+        gateway.handle_heartbeat_timer()
+    assert (connect_client(gateway, build_join(process_id=2)).state, first.state) == ("open", "aborted")
+
+
 @pytest.mark.parametrize("link_count", [1, LINK_COUNT])
 def test_client_with_a_prefix_of_the_chain_gets_a_session_and_the_rest(gateway, events, link_count):
     channel = connect_client(gateway, build_join(link_count))

@@ -24,7 +24,7 @@ def use_frozen_client_half():
 @pytest.mark.parametrize("run_with_faults", [run_seed, run_with_store, compare_with_undisturbed_run])
 def test_frozen_runs_keep_the_promises_under_faults(run_with_faults):
     for simulation in map(run_with_faults, range(6)):
-        assert simulation.coverage["windows without a backward phase"] or simulation.history.run.is_stopped
+        assert simulation.coverage["windows without a backward phase"]
 
 
 def test_client_is_asked_again_if_the_boundary_step_exceeds_its_candidates(monkeypatch):
