@@ -126,6 +126,7 @@ figures can be out of date. The [manual](../docs/README.md) describes the presen
 - [How much the deterministic simulation detects](decisions/consensus-simulation.md)
 - [Deterministic simulation of the whole cluster](decisions/deterministic-simulation.md)
 - [The tests' running time](decisions/test-time.md)
+- [The tests that two redesigns removed](decisions/removed-split-tests.md)
 - [Installation and lower bounds](decisions/installation.md)
 - [Why the source of 0.5.0 is larger than that of 0.4.0](decisions/source-size.md)
 - [Which code for runs from before 0.4.0 was removed](decisions/upgrade-emulation-removed.md)
