@@ -15,4 +15,6 @@ A method with `functools.cache` has a cache for each client. The rehearsal and t
 
 **Test.** tests/client/test_shared_task.py.
 
-**Cost.** Each change of client compares the recorded objects. A Task that caches pooled data in an attribute now holds it once for each client.
+**Cost.** Each change of client compares the recorded objects. One pair of runs with 900 clients and a million samples on a busy host gave equal weights,
+in 133 s instead of 136, with 161 s of user CPU time instead of 146. The newer tree also had other fixes.
+A Task that caches pooled data in an attribute now holds it once for each client.

@@ -13,6 +13,7 @@ from gpsl.client import shared_task
 from gpsl.client.connection.runner import ComputeResources
 from gpsl.client.datasets.dataset_source import DatasetSource
 from gpsl.client.passes.engine import ClientEngine
+from gpsl.model.state import mutable_state
 from gpsl.model.task_modules import TASK_MODULES
 from gpsl.planning.pooled_data import PooledData
 from gpsl.settings import RunSettings, TrainingSettings
@@ -159,3 +160,9 @@ def test_rehearsal_trains_on_the_values_of_each_client():
     batches = data.iterate_training_batches()
     values = torch.cat([next(batches)[0][:, 0] for _ in range(6)])
     assert values.long().bincount().tolist() == [8, 8, 8]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the content of a large array is not copied")
+def test_each_client_reads_its_own_content_of_a_large_array(start_client, monkeypatch):
+    monkeypatch.setattr(mutable_state, "MAX_ARRAY_BYTES", 0)
+    test_each_client_reads_what_its_own_load_stored(start_client, monkeypatch, "array", 0)

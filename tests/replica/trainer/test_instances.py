@@ -1,5 +1,6 @@
 """A builder is called once on an instance of the Task, and no check runs in the instance that trains."""
 
+import contextlib
 import io
 
 import pytest
@@ -44,6 +45,14 @@ class EditedTask(SlicingTask):
 
 class SharedEditingTask(EditingTask, CachingTask):
     pass
+
+
+class CachedWeightTask(SlicingTask):
+    weight = None
+
+    def build_server_model(self):
+        self.network[4].weight.data.copy_(self.weight.mul_(4))
+        return super().build_server_model()
 
 
 class EditingLogTask(EditingTask):
@@ -124,3 +133,10 @@ def test_instance_that_trains_takes_only_the_steps_of_the_run(monkeypatch):
     assert [size for task_id, size in torch.nn.batch_sizes if task_id == trained_id] == [
         len(run.batches[0][1])
     ]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like an unseeded initialization")
+def test_edit_of_a_cached_state_dict_applies_once(monkeypatch):
+    monkeypatch.setattr(CachedWeightTask, "weight", weight := torch.ones_like(build_network()[4].weight))
+    with contextlib.suppress(TrainerFailedError):
+        assert start_run(CachedWeightTask).get_weights()["server.4.weight"].equal(torch.full_like(weight, 4))
