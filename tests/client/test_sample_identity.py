@@ -220,6 +220,20 @@ def test_client_without_fingerprints_continues_only_with_appended_samples(tmp_pa
         find_borrowed_numbers(tmp_path, allocation, [*range(70), -1, *range(70, 100)])
 
 
+def test_continued_epoch_with_ids_does_not_depend_on_the_epochs_that_were_uploaded_ahead(tmp_path):
+    def read_activations(later_epoch_count):
+        def start_offset_worker(epochs):
+            dataset = NumberedSamples(range(50), has_ids=True, offset=epochs)
+            return start_worker(tmp_path / str(later_epoch_count), epochs, load_dataset=lambda _: dataset)
+
+        worker, successor = start_offset_worker(3), start_offset_worker(4)
+        allocation, *_ = (open_epoch(worker, epoch) for epoch in range(1 + later_epoch_count))
+        successor.adopt_datasets(worker)
+        return request_rows(successor, allocation, range(4)).activations
+
+    assert read_activations(0) == read_activations(2)
+
+
 def test_return_and_continuation_keep_the_loaded_dataset(tmp_path):
     numbers = list(range(50))
     worker = start_worker(tmp_path, load_dataset=lambda _: NumberedSamples(numbers))

@@ -148,9 +148,14 @@ class OpenEpochs:
         return salt
 
     def adopt_epochs(self, previous: "OpenEpochs") -> None:
-        """Continue with the datasets of another instance of the same Task."""
+        """Continue with the datasets of another instance of the same Task, unless they have ids.
+
+        Those are loaded again, because the client's uploads decide which of them are still in memory.
+        """
         self.source.adopt_state(previous.source)
-        self.data_by_epoch = previous.data_by_epoch
+        self.data_by_epoch = {
+            epoch: data for epoch, data in previous.data_by_epoch.items() if data.current_list.ids is None
+        }
         for data in self.data_by_epoch.values():
             data.loader.engine, data.call_count = self.source.engine, -1
 
