@@ -49,6 +49,12 @@ def test_changed_validation_sample_withdraws_its_upload_also_after_a_restart(
     assert list_changed_ranges(worker, allocation) == []  # It is an outage.
 
 
+def test_renewed_key_withdraws_no_validation_rows(tmp_path):
+    write_clinic(tmp_path, 12, 6, seed=0)
+    allocation = upload_validation_rows(start_worker(tmp_path), max_rows=100)
+    assert list_changed_ranges(start_worker(tmp_path, salt=b"renewed"), allocation) == []
+
+
 def test_deleted_validation_image_is_found_by_processes_that_recheck_one_chunk_each(tmp_path, monkeypatch):
     write_clinic(tmp_path, 12, 6, seed=0)
     allocation = upload_validation_rows(start_worker(tmp_path), max_rows=100)

@@ -102,12 +102,12 @@ class ClientWorker:
         self._announcement = announcement
         self._source = DatasetSource(engine, context, announcement.client_index, on_load=on_load)
         self._splits = SplitStore(self._source, state_directory, run_directory, salt, syncs_records)
-        self._validation_checksums = UploadChecksums(run_directory, salt)
-        self._validation = ValidationPass(
-            self._source, self._splits, salt if allows_row_storage else None, self._validation_checksums
-        )
         self._epochs = OpenEpochs(
             self._source, self._splits, state_directory, announcement.run_id, salt, syncs_records
+        )
+        self._validation_checksums = UploadChecksums(run_directory, self._epochs.checksum_salt)
+        self._validation = ValidationPass(
+            self._source, self._splits, salt if allows_row_storage else None, self._validation_checksums
         )
         borrowed_samples = BorrowedSamples(state_directory, announcement.run_id, syncs_records)
         self._inventory = InventoryTaker(self._epochs, borrowed_samples)

@@ -141,7 +141,7 @@ class OpenEpochs:
 
     @functools.cached_property
     def checksum_salt(self) -> bytes:
-        """The `salt` of the run's first upload, so that a renewed key changes no chunk's checksum."""
+        """The client's first `salt` in this run, so that a renewed key changes no chunk's checksum."""
         file = StateFile(self.orders.directory / "salt", bytes, is_synced=False)
         if (salt := file.read_value()) is None:
             file.write_value(salt := self.salt)
