@@ -12,4 +12,4 @@ That field also marks the new rule, so the entries of 0.5.0 release the same blo
 **Cost.** Ledger record 7. Up to one more kept state for each default metric, and two for a Task's own, whose direction is unknown.
 
 **Tests.** `test_best_checkpoint_of_every_metric_is_kept` in tests/ledger/test_checkpoint_retention.py. The simulation's test of a checkpoint that is deleted
-before its evaluation begins now requires that it outlasts the delay, still without an election.
+before its evaluation begins now requires that it outlasts the delay. A second case forces the deletion, and still allows no election.

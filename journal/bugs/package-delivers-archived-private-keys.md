@@ -12,6 +12,8 @@ a known format without a reader, and anything beyond the stated limits is refuse
 **Rejected.** Two leading bytes as the sign of zlib or LZMA data: an integer tensor in a `.pt` file can begin with them. Zstandard's file interface: it ends
 without an error at a truncated frame. `tarfile` likewise takes a damaged header for the end, so the rest must be zeros.
 
+**Failed attempt.** An independent test of the fix got a key through in a Git pack and in the first of two joined zips. It also had a `.pt` file without checksums and a table that begins with `x^2` refused.
+
 **Cost.** Each archive is expanded once at `run start`; not timed. A `.7z` or `.rar` file must be unpacked first. A key in an unknown container or encoding is still not found.
 
 **Tests.** tests/deployment/test_key_search.py.

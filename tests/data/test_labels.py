@@ -245,6 +245,7 @@ def test_class_that_no_row_lists_is_a_warning(tmp_path, caplog):
     [
         (["0", "1"], [], "-1", [-1, -1]),
         (["0", "2"], ["1"], "\N{MINUS SIGN}1", [-1, -1]),
+        (["Mass", "Grade 1"], ["Mass-", "Grade -1"], "Mass -|grade -1", [0, 0]),
         (["-1", "2"], ["1"], "1", [0, 0]),
         (["T12", "COVID-19"], ["T1-2"], "T1 2|covid19", [0, 1]),
         (["Fracture", "Mass"], ["Fracture, healed"], "Fracture, healed", [0, 0]),
@@ -270,10 +271,13 @@ def test_title_that_resembles_a_header_of_findings_is_ignored(tmp_path):
         'Title\n"Patient\r\nID","path",Edema,"Pleural\nEffusion"\r\n',
         '"A title of\ntwo lines",,,\n14" x 17\nPatient ID,path,Edema,"Pleural\nEffusion"\n',
         "Title\n\ufeffPatient ID,path,Edema,Pleural Effusion\n\ufeffPatient ID,path,Edema,Pleural Effusion\n",
+        'Title\n\ufeff"Patient ID",path,Edema,Pleural Effusion\n',
+        'Patient ID,path,Edema,Pleural Effusion,14 "\n7,a,0,1,17 "\n',
         '"An open quote\nPatient ID,path,Edema,Pleural Effusion\n',
     ],
 )
 def test_header_cell_may_have_a_line_break(tmp_path, header):
-    (path := tmp_path / "labels.csv").write_bytes(f"{header}7,a,0,1\n".encode())
+    text = header if header.endswith('17 "\n') else f"{header}7,a,0,1\n"
+    (path := tmp_path / "labels.csv").write_bytes(text.encode())
     table = read_labels(path, tmp_path, ["Edema", "Pleural Effusion"])
     assert (table.paths, table.labels.tolist(), table.patients) == (["a"], [[0, 1]], ["7"])

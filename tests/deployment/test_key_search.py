@@ -15,6 +15,7 @@ import pytest
 import safetensors.torch
 import torch
 import zstandard
+from torch.utils.serialization import config as serialization_config
 
 from gpsl.deployment.packages import key_search
 from gpsl.deployment.packages.archive import PackageError
@@ -69,7 +70,11 @@ def test_key_is_found_in_nested_archives(pack_content, inner, outer):
 
 
 def test_key_is_found_across_chunks_and_after_a_program(pack_content):
-    for content in (bytes(2**20 - 9) + ISSUER.key_pem, b"#!/bin/sh\n" + encode_zip(ISSUER.key_pem)):
+    for content in (
+        bytes(2**20 - 9) + ISSUER.key_pem,
+        b"#!/bin/sh\n" + encode_zip(ISSUER.key_pem),
+        encode_zip(ISSUER.key_pem) + encode_zip(PAYLOAD),
+    ):
         with pytest.raises(PackageError, match="contains a private key"):
             pack_content(content)
 
@@ -84,7 +89,13 @@ def test_unreadable_archive_is_refused(pack_content):
     damaged_tar, encrypted_zip = bytearray(encode_tar(PAYLOAD)), bytearray(encode_zip(PAYLOAD))
     damaged_tar[1024] ^= 1
     encrypted_zip[encrypted_zip.rindex(b"PK\x01\x02") + 8] |= 1
-    for content in (damaged_tar, encrypted_zip, b"7z\xbc\xaf\x27\x1c", encode_zip(b"Rar!\x1a\x07")):
+    for content in (
+        damaged_tar,
+        encrypted_zip,
+        b"7z\xbc\xaf\x27\x1c",
+        encode_zip(b"Rar!\x1a\x07"),
+        encode_tar(b"PACK\0\0\0\2"),
+    ):
         with pytest.raises(PackageError, match="cannot be searched"):
             pack_content(content)
 
@@ -107,5 +118,8 @@ def test_weight_files_are_packed(tmp_path):
     torch.save(weights, tmp_path / "legacy.pt", _use_new_zipfile_serialization=False)
     safetensors.torch.save_file(weights, tmp_path / "weights.safetensors")
     np.savez_compressed(tmp_path / "weights.npz", **{name: value.numpy() for name, value in weights.items()})
-    (tmp_path / "task.py").write_text("x^2")
-    assert pack_directory(tmp_path, "task:Task").file_count == 5
+    with serialization_config.patch("save.compute_crc32", False):
+        torch.save(weights, tmp_path / "unchecked.pt")
+    for name in ("task.py", "labels.pt.br"):
+        (tmp_path / name).write_text("x^2,p\n" + "0.123,0.5\n" * 100)
+    assert pack_directory(tmp_path, "task:Task").file_count == 7

@@ -1,5 +1,7 @@
 """`export_state_dict` sees the committed Task, and a file that it has converted is no initial weights."""
 
+import contextlib
+
 import pytest
 import safetensors.torch
 import torch
@@ -64,3 +66,23 @@ def test_only_the_task_that_has_converted_a_file_refuses_it(tmp_path):
     with pytest.raises(TaskError, match="--prefixed"):
         load_weights(run.settings)
     load_weights(SplitRun({}).settings)
+
+
+class RenamingTask(ConfigurableTask):
+    def export_state_dict(self, client_state, server_state):
+        """The first key is that of another tensor of a half."""
+        tensors = [*client_state.values(), *server_state.values()]
+        keys = [list(server_state)[-1], *(f"layer{index}" for index in range(1, len(tensors)))]
+        factor = getattr(self, "factor", 1)
+        return {key: t if factor == 1 else factor * t for key, t in zip(keys, tensors, strict=True)}
+
+    def compute_loss(self, outputs, labels):
+        self.factor = self.config["scale"]
+        return super().compute_loss(outputs, labels)
+
+
+@pytest.mark.parametrize("scale", [1, 2])
+def test_renamed_export_is_refused_only_if_its_values_are_converted(tmp_path, scale):
+    run, _ = train_and_export({"scale": scale}, "RenamingTask", tmp_path / "weights")
+    with pytest.raises(TaskError, match="converted") if scale != 1 else contextlib.nullcontext():
+        SplitModel(load_task(run.settings), 1, CPU).load_initial_weights((tmp_path / "weights").read_bytes())

@@ -95,6 +95,8 @@ def test_caches_hidden_files_and_other_directories_are_not_compared(tmp_path):
     write_files(tmp_path, {"site.txt": "2"})
     other = read_digests(tmp_path / "client", source | {".env": "2", "cache": "2"})
     assert expected.keys() == {"cache"} and describe_data_difference(other, expected) == ""
+    assert read_digests(tmp_path / "leader", source) == {"cache": UNCOMPARED_DIGEST}
+    assert read_digests(tmp_path / "leader", source | {"cache": "edited"}) != {"cache": UNCOMPARED_DIGEST}
 
 
 def test_file_that_changes_between_two_builds_is_refused(tmp_path):

@@ -45,8 +45,8 @@ class _Header:
 
 
 def fold_column_name(name: str) -> str:
-    """Return a key that ignores letter case, spaces, underscores, hyphens and a repeated byte order mark."""
-    return re.sub(r"[\s_\ufeff-]+", "", unicodedata.normalize("NFKC", name).casefold())
+    """Return a key that ignores letter case, spaces, underscores and hyphens."""
+    return re.sub(r"[\s_-]+", "", unicodedata.normalize("NFKC", name).casefold())
 
 
 def read_csv_rows(
@@ -75,11 +75,12 @@ def read_csv_header(path: Path, columns: Sequence[Column]) -> list[str]:
 
 
 @contextlib.contextmanager
-def _open_text(path: Path) -> Iterator[IO[str]]:
+def _open_text(path: Path) -> Iterator[Iterator[str]]:
+    """Yield the lines. Concatenated files have a byte order mark at the start of each."""
     open_file = _OPEN_BY_SUFFIX.get(path.suffix.lower(), open)
     try:
         with open_file(path, "rt", encoding="utf-8-sig", newline="") as file:
-            yield file
+            yield (line.lstrip("\ufeff") for line in file)
     except (OSError, EOFError, zlib.error, lzma.LZMAError) as error:
         raise ConfigurationError(
             f"cannot read {path}: {getattr(error, 'strerror', None) or error}"
@@ -95,11 +96,17 @@ def _find_header(path: Path, lines: list[str], columns: Sequence[Column]) -> _He
     candidates = [
         _match_header(path, number, line, columns) for number, line in enumerate(lines, 1) if line.strip()
     ]
+    end_index = 0
     for index, line in enumerate(lines):
-        if line.count('"') % 2 and (wrapped := _match_wrapped_header(path, index, lines, columns)):
+        if (
+            index >= end_index
+            and '"' in line
+            and (wrapped := _match_wrapped_header(path, index, lines, columns))
+        ):
             parts = [part for part in candidates if index < part.line_number <= wrapped.line_number]
             if all(part.score <= wrapped.score for part in parts):
                 candidates = [*(other for other in candidates if other not in parts), wrapped]
+                end_index = wrapped.line_number
     candidates.sort(key=lambda candidate: candidate.line_number)
     if not candidates:
         raise ConfigurationError(f"{path} is empty")
@@ -147,12 +154,17 @@ def _match_wrapped_header(
     path: Path, index: int, lines: list[str], columns: Sequence[Column]
 ) -> _Header | None:
     """Return the row that begins at `lines[index]`, if it has line breaks only within quoted cells."""
-    quote_counts = itertools.accumulate(line.count('"') for line in lines[index:])
-    end_index = next((index + offset for offset, count in enumerate(quote_counts, 1) if count % 2 == 0), 0)
-    text = "".join(lines[index:end_index])
-    if re.fullmatch(rf'[^"]*(?:(?<![^{SEPARATORS} "])"[^"]*"(?![^{SEPARATORS}\s"])[^"\r\n]*)+\s*', text):
-        return _match_header(path, end_index, " ".join(text.splitlines()), columns)
-    return None
+    headers = []
+    for separator in SEPARATORS:
+        reader = csv.reader(lines[index:], delimiter=separator, skipinitialspace=True, strict=True)
+        with contextlib.suppress(csv.Error):
+            if next(reader) and reader.line_num > 1:
+                text = " ".join("".join(lines[index : index + reader.line_num]).splitlines())
+                if (
+                    header := _match_header(path, index + reader.line_num, text, columns)
+                ).separator == separator:
+                    headers.append(header)
+    return max(headers, key=lambda header: header.score, default=None)
 
 
 def _build_length_error(path: Path, line_number: int, cell_count: int, header: _Header) -> ConfigurationError:
@@ -176,10 +188,9 @@ def _has_merged_rows(
 
 
 def _is_repeated_header(cells: list[str], header: _Header) -> bool:
-    """Concatenated files repeat the header, and its byte order mark."""
-    if cells[0].lstrip("\ufeff")[:1] != header.cells[0].lstrip("\ufeff")[:1]:
-        return False
-    return list(map(fold_column_name, cells)) == list(map(fold_column_name, header.cells))
+    """Concatenated files repeat the header."""
+    is_similar = cells[0][:1] == header.cells[0][:1]
+    return is_similar and [" ".join(cell.splitlines()) for cell in cells] == header.cells
 
 
 def _read_data_rows(

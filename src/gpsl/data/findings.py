@@ -19,7 +19,7 @@ MAX_REPORTED_NAMES = 300
 MAX_REPORTED_NAME_LENGTH = 100
 
 _SEPARATOR = re.compile(r"([|,;\t]|['\"] +['\"])")
-_NUMBER_DELIMITER = re.compile(r"^\s*-(?=\d)|(?<=\d)[\s_-]+(?=\d)")
+_NUMBER_DELIMITER = re.compile(r"(?<!\S)-(?=\d)|-\s*$|(?<=\d)[\s_-]+(?=\d)")
 _UNKNOWN_KEYS = {*UNKNOWN_WORDS, "indeterminate", "missing", "pending", "tbd", "noreport"} | {
     prefix + word
     for prefix in ("un", "not")
@@ -42,7 +42,8 @@ class Findings(NamedTuple):
 def fold_finding(name: str) -> str:
     """Return the key by which `name` is compared. A name of only hyphens or underscores is its own key.
 
-    A sign, and what separates two numbers, count: `-1` is not `1`, and `T1-2` is not `T12`.
+    A sign, and what separates two numbers, count: `-1` is not `1`, `Mass-` is not `Mass`, and
+    `T1-2` is not `T12`.
     """
     return fold_column_name(_NUMBER_DELIMITER.sub("\N{MINUS SIGN}", name)) or name
 

@@ -185,13 +185,14 @@ def _select_findings_column(
     Of several candidates, one may hold a report's text or a number. Such a column lists no known finding.
     A later candidate that only distinguishes normal images does not contradict one that lists classes.
     """
-    with contextlib.suppress(ConfigurationError):  # A title above that header may look like another one.
-        read_csv_header(csv_path, [path_names, *([name] for name in class_names)])
-        return None
     try:
         header = read_csv_header(csv_path, [path_names, FINDINGS_COLUMN])
     except ConfigurationError:
         return None
+    with contextlib.suppress(ConfigurationError, StopIteration):
+        _, (first_path, _) = next(read_csv_rows(csv_path, [path_names, FINDINGS_COLUMN], is_image_path))
+        if fold_column_name(first_path) in map(fold_column_name, path_names):
+            return None  # That was a title above the header.
     name_by_key = {fold_column_name(name): name for name in header}
     if any(fold_column_name(name) in name_by_key for name in class_names):
         return None

@@ -1,5 +1,6 @@
 """Writes a committed state as a safetensors file."""
 
+import hashlib
 import json
 from pathlib import Path
 from typing import Any
@@ -49,7 +50,7 @@ def export_weights(
     """Write the weights under the keys of `task.export_state_dict`, or under `client.` and `server.`.
 
     The metadata has `step` and, if it is known, `is_exact`. `converted_by` names an `export_state_dict` that
-    has changed values under the halves' keys, so that the file cannot pass for their weights.
+    has changed values, so that the file cannot pass for their weights.
     """
     metadata: dict[str, object] = {"step": step}
     metadata |= {} if is_exact is None else {"is_exact": is_exact}
@@ -78,20 +79,21 @@ def read_header(content: bytes) -> tuple[dict[str, Any], int]:
 
 
 def _has_converted_values(task: Task, exported: dict[str, torch.Tensor], state: bytes | memoryview) -> bool:
-    """A cast to another type is no conversion."""
+    """A cast and a new key are no conversion, unless the keys only change places."""
     if type(task).export_state_dict is Task.export_state_dict:
         return False
     halves = read_state_dicts(state)
-    originals = *halves, prefix_state_dicts(*halves)
-    for key, tensor in exported.items():
-        candidates = [tensors[key].to(tensor.dtype) for tensors in originals if key in tensors]
-        if candidates and _encode_values(tensor) not in map(_encode_values, candidates):
-            return True
-    return False
+    prefixed = prefix_state_dicts(*halves)
+    for originals in (prefixed, halves[0] | halves[1]):
+        if originals.keys() == exported.keys() and len(originals) == len(prefixed):
+            return any(_hash_values(t) != _hash_values(originals[k].to(t.dtype)) for k, t in exported.items())
+    dtypes = {tensor.dtype for tensor in exported.values()}
+    digests = {_hash_values(tensor.to(dtype)) for tensor in prefixed.values() for dtype in dtypes}
+    return not digests.issuperset(map(_hash_values, exported.values()))
 
 
-def _encode_values(tensor: torch.Tensor) -> memoryview:
-    return encode_tensor(tensor.to_dense())
+def _hash_values(tensor: torch.Tensor) -> bytes:
+    return hashlib.sha256(encode_tensor(tensor.to_dense())).digest()
 
 
 def _sort_metadata(content: bytes) -> bytes:

@@ -1,7 +1,7 @@
 """Records the data files that a Task reads from its own directories while it defines its model.
 
 That is at its import, in its constructor and in its model builders. Such a file, like a label table, is as
-much a part of the Task as its code. A file that this process writes is a cache or a log, and is not compared.
+much a part of the Task as its code. A file that the Task writes is a cache or a log, and is not compared.
 """
 
 import contextlib
@@ -118,9 +118,19 @@ def describe_data_files(
         is_source = any(name == Path(file.name) for file in source_files)
         if is_source or is_library_file or any(map(_GENERATED_NAME.fullmatch, name.parts)):
             continue
-        if digest := UNCOMPARED_DIGEST if is_written else hash_file(path):
+        if digest := _compute_digest(path, is_written):
             data_files[ascii(str(name))[1:-1]] = DataFile(path, digest, is_server_only)
     return data_files
+
+
+def _compute_digest(path: Path, is_written: bool) -> bytes:
+    """A hidden file beside a written one lets later processes recognize that content as the Task's own."""
+    digest, marker_path = hash_file(path), path.with_name(f".{path.name}.written-by-task")
+    with contextlib.suppress(OSError):
+        if is_written and digest:
+            marker_path.write_bytes(digest)
+        is_written = is_written or marker_path.read_bytes() == digest
+    return UNCOMPARED_DIGEST if is_written else digest
 
 
 def hash_file(path: Path) -> bytes:

@@ -7,6 +7,8 @@ from dataclasses import replace
 import pytest
 
 from gpsl.ledger import commands
+from gpsl.ledger.transitions import progress
+from gpsl.ledger.transitions.checkpoints import expire_checkpoints
 from gpsl.replica.coordinator.health.processes import RESTART_DELAY_S
 from gpsl.replica.coordinator.operator.read_barrier import ReadBarrier
 from gpsl.replica.messages.trainer_messages import BeginEvaluation
@@ -183,8 +185,11 @@ def test_end_of_the_training_hours_discards_windows_and_times_out_nobody():
 DELAYED_REQUEST_COUNT = 60
 
 
-def test_checkpoint_outlasts_its_delayed_evaluation_and_costs_no_election(monkeypatch):
-    """`keep_checkpoints = 1` would delete it at the next checkpoint, although it may turn out the best."""
+@pytest.mark.parametrize("is_spared", [True, False])
+def test_delayed_evaluation_keeps_its_checkpoint_or_costs_no_election(monkeypatch, is_spared):
+    """`keep_checkpoints = 1` spares it, since it may turn out the best. Another command may release it."""
+    if not is_spared:
+        monkeypatch.setattr(progress, "expire_checkpoints", lambda run, _: expire_checkpoints(run, None))
     handle_request, delayed_requests, is_readable = HashTrainer.handle_request, [], None
     later_request_count = 0
 
@@ -210,7 +215,7 @@ def test_checkpoint_outlasts_its_delayed_evaluation_and_costs_no_election(monkey
     )
     scenario = replace(SCENARIO, runs=[RunSettings(training)], has_validation=True)
     _, election_count = run_with_fault(lambda *_: None, scenario=scenario)
-    assert is_readable and election_count == 0
+    assert is_readable is is_spared and election_count == 0
 
 
 def test_unconfirmed_read_of_a_deposed_leader_is_detected(monkeypatch):

@@ -19,7 +19,7 @@ from typing import IO, Any
 
 import zstandard
 
-from gpsl.deployment.packages.archive import PackageError
+from gpsl.deployment.packages.archive import MAX_PACKAGE_BYTES, PackageError
 from gpsl.transport.key_agreement import KEY_FILE_NAME
 
 MAX_NESTING_DEPTH = 16
@@ -36,6 +36,7 @@ _KEY_NAME_PATTERN = re.compile(
 )
 _PEM_PRIVATE_KEY = re.compile(rb"-----BEGIN [A-Z0-9 ]{0,32}PRIVATE KEY")
 _PEM_OVERLAP_BYTES = 64
+_CONTROL_BYTE = re.compile(rb"[\x00-\x08\x0e-\x1f]")
 _ZLIB_HEADER = re.compile(rb"\x78[\x01\x5e\x9c\xda]")
 _ZSTANDARD_HEADER = re.compile(rb"\x28\xb5\x2f\xfd|[\x50-\x5f]\x2a\x4d\x18")
 _STREAM_OPENERS: dict[bytes, Callable[[IO[bytes]], Any]] = {
@@ -58,6 +59,7 @@ _UNSUPPORTED_HEADERS = {
     "SquashFS": rb"hsqs",
     "xar": rb"xar!\x00\x1c",
     "Git bundle": rb"# v[23] git bundle\n",
+    "Git pack": rb"PACK\x00{3}[\x02\x03]",
 }
 _UNSUPPORTED_SUFFIXES = frozenset({".br", ".iso", ".dmg", ".cpio", ".lzma"})
 """These formats have no leading bytes that identify them."""
@@ -125,21 +127,31 @@ def _iterate_members(name: str, file: IO[bytes]) -> _Members:
     for format_name, pattern in _UNSUPPORTED_HEADERS.items():
         if re.match(pattern, header):
             raise ValueError(f"gpsl has no reader for the {format_name} format")
+    is_binary = _CONTROL_BYTE.search(header)
     if _is_tar_header(header):
         yield from _iterate_tar_members(file)
     elif opener := next((f for pattern, f in _STREAM_OPENERS.items() if re.match(pattern, header)), None):
         yield "", _iterate_chunks(opener(file))
     elif _ZSTANDARD_HEADER.match(header):
         yield "", _decompress_frames(file, zstandard.ZstdDecompressor().decompressobj)
-    elif _is_zlib_header(header):  # joblib writes these.
+    elif is_binary and _is_zlib_header(header):  # joblib writes these.
         yield "", _decompress_frames(file, zlib.decompressobj)
-    elif (suffix := PurePosixPath(name).suffix.lower()) in _UNSUPPORTED_SUFFIXES:
+    elif is_binary and (suffix := PurePosixPath(name).suffix.lower()) in _UNSUPPORTED_SUFFIXES:
         raise ValueError(f"gpsl has no reader for {suffix} files")
     elif header.startswith((b"PK\x03\x04", b"PK\x07\x08")) or _has_zip_directory(file):
-        with zipfile.ZipFile(file) as archive:
-            for member in archive.infolist():
-                with archive.open(member) as content:
-                    yield "" if member.is_dir() else member.filename, _iterate_chunks(content)
+        yield from _iterate_zip_members(file)
+
+
+def _iterate_zip_members(file: IO[bytes]) -> _Members:
+    with zipfile.ZipFile(file) as archive:
+        for member in archive.infolist():
+            if member.compress_type == zipfile.ZIP_STORED:
+                del member.CRC  # `torch.save` may omit the checksums, and these bytes need no decoding.
+            with archive.open(member) as content:
+                yield "" if member.is_dir() else member.filename, _iterate_chunks(content)
+        if prefix_bytes := min((member.header_offset for member in archive.infolist()), default=0):
+            file.seek(0)
+            yield "", [file.read(min(prefix_bytes, MAX_PACKAGE_BYTES))]  # It may be another archive.
 
 
 def _iterate_tar_members(file: IO[bytes]) -> _Members:
