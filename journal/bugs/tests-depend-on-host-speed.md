@@ -31,6 +31,8 @@ The [removed tests](../decisions/removed-split-tests.md) have their own entry.
 **Failed attempts.**
 
 - `ReplicaClock` did not suffice for the second host. A gateway gives the session of a silent process to the other one, by design, after 0.67 s.
+- Its first form failed one of the 26 tests while the replica's processes were each frozen for 1.5 s after every 3 to 10 s. Each such pause restarts an expired timer, by design,
+  so `gpsl simulate` never saw the drop guard hold for its whole grace period. The clock now hides the leader's pauses too.
 - The slow download passed without the operator's heartbeats, before this change too: the sockets' buffers held the rest when the gateway closed the connection.
   A smaller send buffer alone did not change that. The download is now twice as long as well.
 

@@ -1,7 +1,7 @@
 # The tests that two redesigns removed
 
 A review of the tests found that c7573293 (an epoch's order) and 79766678 ([validation admission](validation-admission.md)) removed or renamed 76 tests
-without a record. A comparison of each commit's test files with its parent's lists 78 names, two of which exist again today.
+without a record. A comparison of each commit's test files with its parent's lists 78 names.
 
 A case that 0.4.0 refused with "samples moved" now skips those samples, so its replacement asserts that no trained sample is validated.
 30 tests had no replacement for all or a part of their case. Those are restored in tests/client/test_split_changes.py.

@@ -3,6 +3,7 @@
 After `allow_timeouts`, the departure timers stop while a timer that the test has not listed is at
 `MAX_TIMEOUT_FRACTION` of `departure_timeout_s`. A starved client then delays the expected timeouts, instead
 of timing out too. If the leader never resets that client's timer, the expected timeouts never occur.
+The timers do not see a pause of the starved leader either, which would restart the expired ones.
 """
 
 import os
@@ -13,7 +14,7 @@ import msgspec
 
 from gpsl.replica import process
 from gpsl.replica.coordinator.membership.departures import SUSPECT_FRACTION
-from gpsl.replica.coordinator.membership.timeouts import ClientTimers
+from gpsl.replica.coordinator.membership.timeouts import MIN_TICK_LIMIT_S, ClientTimers
 
 MAX_TIMEOUT_FRACTION = SUSPECT_FRACTION / 2
 """With one more tick, a timer stays below the fraction at which the drop guard counts its client."""
@@ -71,8 +72,9 @@ async def serve_replica(config: process.ReplicaConfig, parent_socket: socket.soc
 
     def advance_controlled_time(timers, now, awaited_clients, timeout_s):
         state = clock.read_state()
-        if state.is_controlled and has_late_client(timers, state, timeout_s):
-            timers._last_tick = now
+        if state.is_controlled:
+            max_tick_s = 0.0 if has_late_client(timers, state, timeout_s) else MIN_TICK_LIMIT_S
+            timers._last_tick = max(timers._last_tick, now - max_tick_s)
         advance_time(timers, now, awaited_clients, timeout_s)
 
     ClientTimers.advance_time = advance_controlled_time
