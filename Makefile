@@ -4,7 +4,7 @@ BUILD_INPUTS := pyproject.toml $(wildcard src/gpsl/*/*.c src/gpsl/replica/traine
 # One test worker for every three cores, and at least three: an end-to-end test starts about ten processes, which mostly wait.
 WORKERS ?= $(shell $(PYTHON) -c "import os; print(max(3, min(12, len(os.sched_getaffinity(0)) // 3)))")
 
-.PHONY: install install-xray demo bytecode test test-slow test-all test-xray lint
+.PHONY: install install-xray demo bytecode test test-slow test-all test-xray test-known-issues lint
 
 install: .venv/installed
 
@@ -35,7 +35,10 @@ test-slow: bytecode
 	$(BIN)/pytest --numprocesses $(WORKERS) --dist worksteal -m "slow and not timm"
 
 test-all: bytecode
-	$(BIN)/pytest --numprocesses $(WORKERS) --dist worksteal -m "not timm"
+	$(BIN)/pytest --numprocesses $(WORKERS) --dist worksteal -m "not timm and not known_issue"
+
+test-known-issues: bytecode
+	$(BIN)/pytest --numprocesses $(WORKERS) --dist worksteal -m known_issue
 
 # One at a time: each of these clusters holds several copies of a full-size model.
 test-xray: install-xray

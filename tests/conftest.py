@@ -1,4 +1,4 @@
-"""Tests marked `slow` or `timm` are deselected unless `-m` is given, as in `-m slow`."""
+"""Tests marked `slow`, `timm` or `known_issue` are deselected unless `-m` is given, as in `-m slow`."""
 
 import gc
 import os
@@ -14,6 +14,7 @@ for name in ("HTTPS_PROXY", "https_proxy", "NO_PROXY", "no_proxy"):
 OPTIONAL_MARKERS = {
     "slow": "exceeds the time budget of the default suite",
     "timm": "needs timm and torchvision, which `make test-xray` installs",
+    "known_issue": "shows an open bug on real processes; `make test-known-issues` runs these",
 }
 
 
