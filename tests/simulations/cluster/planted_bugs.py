@@ -59,6 +59,12 @@ def release_weights_before_commit(monkeypatch):
             self._environment.write_links(run.run_id, run.link_count - 1, links[-1])
             broadcast_command(self._environment, ChainExtended(run.link_count, is_final=False))
 
+    def broadcast_unless_released(environment, command):
+        """An earlier window's commit would take the later links back, and trip the gateway's assertion."""
+        if not isinstance(command, ChainExtended) or command.is_final or command.link_count == 1:
+            broadcast_command(environment, command)
+
+    monkeypatch.setattr("gpsl.replica.coordinator.core.broadcast_command", broadcast_unless_released)
     monkeypatch.setattr(RunLeader, "__init__", initialize_from_proposed_state)
     monkeypatch.setattr(progress, "_extend_chain", record_link)
     monkeypatch.setattr(Proposer, "propose", propose_and_release)

@@ -70,7 +70,9 @@ def disable_logging():
 
 def test_random_faults_break_no_promise():
     coverage = Counter()
-    for seed in range(SEED_COUNT):
+    for seed in range(4 * SEED_COUNT):
+        if seed >= SEED_COUNT and all(coverage[event] for event in EXPECTED_EVENTS):
+            break
         try:
             coverage += run_seed(seed).coverage
         except Exception as error:
