@@ -18,6 +18,6 @@ still fails. 111002017, 111003119 and 111010870 do. 111010396 does not, and 1110
 Later ledger entries shifted the random faults of 111010396: its operator now stops the run before the first commit, and no promise is broken.
 It still runs, with that as its expected outcome, and 111010398 took its place among those that must commit (111010397 draws a stop too).
 
-A review of the tests called that seed picking: neither seed continued a run, which the defect needs. 111010398 is no longer pinned.
-tests/simulations/cluster/test_continued_state_loss.py scripts the sequence instead: the run ends, each client loses its state and gains a sample, and the run continues.
+A review of the tests called that seed picking: neither seed continued a run, which the defect needs. 111010398 stays pinned, but does not guard that fix.
+tests/simulations/cluster/test_continued_state_loss.py scripts the sequence: the run ends, each client loses its state and gains a sample, and the run continues.
 With the fix reverted, all three of its seeds never finish.

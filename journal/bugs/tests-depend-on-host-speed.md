@@ -9,7 +9,7 @@ Of the 26 end-to-end tests with timeouts of 2 to 4 s, 10 then failed. None of th
 | --- | --- | --- |
 | Departure timeouts: the drop guard, membership, misbehaving clients, `gpsl simulate` | `ReplicaClock` stops the leader's timers while a client that should be healthy is a quarter into its timeout. The timeouts are unchanged. | No guard; no suspects; no new timeout after an outage; no record of contact; a wrong reason |
 | A second host with a client's bundle | The default timeout. The second host still dials every 0.17 s, and the test counts its refusals. A gateway test counts the silence in ticks. | No refusal |
-| Training hours | An offset on the replicas' wall clock | The hours never begin |
+| Training hours | An offset moves the replicas' wall clock to 3 s before the hours. | The hours never begin |
 | Off periods | Each period starts in a pause at a step. A new test checks the times on a fake clock. | No client is killed; a wrong delay |
 | Slow links | The relay and the timers share one event loop, whose clock counts only its idle time. | No heartbeat of the gateway, or of the operator; heartbeats after the request |
 | An incomplete TLS record | The relay holds the second half, and the clock is fake. | No report of the partial record; no new time |

@@ -27,8 +27,8 @@ def test_run_waits_for_its_hours_without_timeouts_and_keeps_its_result(cluster):
         run = cluster.wait_until(lambda status: True).run
         assert (run.phase, run.committed_steps, run.departures) == ("off_hours", 0, [])
     cluster.clock.allow_timeouts()
-    started_at = time.time()
-    cluster.clock.set_wall_offset(OFF_DURATION.total_seconds())
+    started_at = time.time() + DEPARTURE_TIMEOUT_S  # The replicas' wall clock then reaches `start`.
+    cluster.clock.set_wall_offset(start.timestamp() - started_at)
     result = cluster.finish_run()
     assert_same_result(result, expected)
     assert not result.list_departures()

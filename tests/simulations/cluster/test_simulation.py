@@ -179,7 +179,7 @@ def test_storage_faults_detect_a_planted_bug(plant_bug, message, monkeypatch):
     planted_bugs.assert_detection(run_with_storage_faults, MAX_SEEDS_PER_BUG, SafetyViolation, message)
 
 
-@pytest.mark.parametrize("seed", [111002017, 111003119])
+@pytest.mark.parametrize("seed", [111002017, 111003119, 111010398])
 def test_rare_fault_sequences_break_no_promise(seed):
     assert run_seed(seed).coverage["entries: CommitWindow"]
 
