@@ -16,4 +16,7 @@ Found by an independent review of the journal, which had accepted it: "only an e
 
 **What remains.** Two dishonest replicas, the only one, or a leader with an outdated follower while no current one answers. Clients of 0.5.0 skip the added field, and stay exposed.
 
+**Failed attempt.** A client that had missed a change to one replica refused every later package, as two independent tests found. It cannot trust that replica's word, so the
+operator now signs that the cluster has only one.
+
 **Tests.** tests/client/test_package_confirmations.py, and `test_wiped_client_refuses_the_earlier_package_that_one_replica_announces` in the simulation.

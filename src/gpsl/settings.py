@@ -161,6 +161,8 @@ class TaskPackage(msgspec.Struct, frozen=True):
     signature: bytes
     signed_at_ms: int = 0
     """The Unix time of the signature. It increases from run to run, so a client detects a replayed one."""
+    single_replica_signature: bytes = b""
+    """With this, the operator states that the cluster has no second replica to confirm `signed_at_ms`."""
 
 
 class RunSettings(Table, frozen=True):

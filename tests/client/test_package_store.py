@@ -3,15 +3,23 @@
 import pytest
 from msgspec.structs import replace
 
+from gpsl.client.package_confirmations import UnconfirmedPackageError
 from gpsl.client.package_store import PackageStore
 from gpsl.client.policy import ClientPolicy, PolicyError
 from gpsl.deployment.packages.archive import PackageError, encode_archive
-from gpsl.deployment.packages.signing import CorruptPackageError, compute_package_id
+from gpsl.deployment.packages.signing import (
+    CorruptPackageError,
+    compute_package_id,
+    sign_package,
+    sign_single_replica,
+)
 from gpsl.protocol.package_messages import PackagePart
 from gpsl.settings import DeclaredRow, RunSettings
 from gpsl.storage.owned_directory import create_owned_directory
-from tests.deployment.packages import AUTHORITY, sign_settings
+from gpsl.transport.signatures import Signer
+from tests.deployment.packages import AUTHORITY, ISSUER, sign_settings
 from tests.model.task_files import write_files
+from tests.protocol.test_masking import issue_credentials
 
 ARCHIVE = encode_archive({"task.py": b"code"})
 
@@ -121,3 +129,16 @@ def test_files_of_the_user_are_neither_deleted_nor_overwritten(tmp_path, setting
     store.install_task(RunSettings())
     assert {name: (tmp_path / "state" / name).read_text() for name in files} == files
     assert not (tmp_path / "state" / "package" / settings.package.digest.hex()).exists()
+
+
+def test_only_the_operators_statement_replaces_the_second_replica(tmp_path, settings):
+    store = PackageStore(tmp_path / "state", AUTHORITY, ClientPolicy("signed"), replica_count=3)
+    signer = Signer(issue_credentials(tmp_path, "operator", ISSUER))
+    earlier = sign_package(settings, ARCHIVE, None, signer, 1)
+    later = sign_single_replica(sign_package(settings, ARCHIVE, None, signer, 2), signer)
+    copied = replace(earlier.package, single_replica_signature=later.package.single_replica_signature)
+    assert download_archive(store, earlier)
+    for unconfirmed in (earlier, replace(earlier, package=copied)):
+        with pytest.raises(UnconfirmedPackageError):
+            store.request_package(unconfirmed)
+    assert store.request_package(later) is None

@@ -1,5 +1,6 @@
 """A worker's answers to row requests, without a cluster."""
 
+import contextlib
 import errno
 
 import numpy as np
@@ -140,6 +141,23 @@ def test_burst_ends_the_request_until_the_leader_accepts_it(tmp_path):
     assert not any(part.unreadable_rows for part in parts)
     parts = upload_ranks(worker, allocation, range(SAMPLE_COUNT), accepts_bursts=True)
     assert sorted(list_labels(parts)) == [*range(40), *range(60, SAMPLE_COUNT)]
+
+
+def test_outage_that_ends_during_the_probes_is_not_underestimated(tmp_path):
+    class ExpiringErrors(dict):
+        def __contains__(self, index):
+            return dataset.load_count < self.end_load_count and super().__contains__(index)
+
+    worker = start_uploader(tmp_path, dataset := ChangingSamples())
+    allocation = open_epoch(worker, 0)
+    dataset.errors, dataset.load_count = dict.fromkeys(range(40, SAMPLE_COUNT), FileNotFoundError()), 0
+    expected_size = upload_ranks(worker, allocation, range(SAMPLE_COUNT), 1)[-1].burst_size
+    dataset.errors = ExpiringErrors(dataset.errors)
+    for end_load_count in range(0, dataset.load_count, 4):
+        dataset.load_count, dataset.errors.end_load_count = 0, end_load_count
+        with contextlib.suppress(DataError, OSError):  # The client retries the request.
+            reply = upload_ranks(worker, allocation, range(SAMPLE_COUNT), 1)[-1]
+            assert getattr(reply, "burst_size", expected_size) == expected_size
 
 
 @pytest.mark.parametrize(

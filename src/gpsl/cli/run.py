@@ -87,7 +87,9 @@ def continue_run(
     trained_runs = [run for run in run_list.runs if not run.settings.is_evaluation]
     if trained_runs and trained_runs[-1] is not run_list.runs[-1]:
         request.run_id = trained_runs[-1].run_id.hex()
-        request.package = renew_package(trained_runs[-1].settings, bundle, run_list)
+        request.package = renew_package(
+            trained_runs[-1].settings, bundle, run_list, len(operator.replicas.target_ids) == 1
+        )
     call_leader(operator, request, api.Done)
     if run := call_leader(operator, api.GetStatus(), api.ReplicaStatus).run:
         print_lines(format_progress(run))

@@ -79,13 +79,16 @@ def pack_task(task_dir: Path, settings: "RunSettings", example_data: Path | None
 def sign_task(
     settings: "RunSettings", archive: bytes, row: "DeclaredRow | None", bundle: Path, operator: "Operator"
 ) -> "RunSettings":
-    from gpsl.deployment.packages.signing import compute_package_id, sign_package
+    from gpsl.deployment.packages.signing import compute_package_id, sign_package, sign_single_replica
     from gpsl.protocol import operator_messages as api
     from gpsl.transport.signatures import Signer
     from gpsl.transport.tls import Credentials
 
     signed_at_ms = _choose_signing_time_ms(call_leader(operator, api.ListRuns(), api.RunList))
-    settings = sign_package(settings, archive, row, Signer(Credentials.from_directory(bundle)), signed_at_ms)
+    signer = Signer(Credentials.from_directory(bundle))
+    settings = sign_package(settings, archive, row, signer, signed_at_ms)
+    if len(operator.replicas.target_ids) == 1:
+        settings = sign_single_replica(settings, signer)
     print_lines(f"Signed Task package {compute_package_id(settings)}.")
     if row:
         print_lines(f"It declares that each sample sends {row.description}.")
@@ -101,14 +104,16 @@ def record_signing_time(settings: "RunSettings", bundle: Path) -> None:
             (bundle / SIGNING_TIME_FILE_NAME).write_text(str(settings.package.signed_at_ms))
 
 
-def renew_package(settings: "RunSettings", bundle: Path, run_list: "RunList") -> "TaskPackage | None":
+def renew_package(
+    settings: "RunSettings", bundle: Path, run_list: "RunList", has_single_replica: bool = False
+) -> "TaskPackage | None":
     """Return the package of the last training run with a signature that is later than its evaluations'.
 
     A replica has sent `settings`, so this refuses a package that the operator has replaced since. One that
     the bundle's CA cannot verify gets no signature: it pauses the run until `gpsl run sign-task`.
     """
     from gpsl.deployment.packages.archive import PackageError
-    from gpsl.deployment.packages.signing import replace_signature, verify_signature
+    from gpsl.deployment.packages.signing import replace_signature, sign_single_replica, verify_signature
     from gpsl.transport.signatures import Signer
     from gpsl.transport.tls import Credentials
 
@@ -126,7 +131,8 @@ def renew_package(settings: "RunSettings", bundle: Path, run_list: "RunList") ->
             "this bundle has signed a later training run than the leader reports. If you have deleted that "
             f"run from the queue, or restored the replicas, delete {path}. Otherwise, suspect the leader"
         )
-    return replace_signature(settings, signer, _choose_signing_time_ms(run_list)).package
+    settings = replace_signature(settings, signer, _choose_signing_time_ms(run_list))
+    return (sign_single_replica(settings, signer) if has_single_replica else settings).package
 
 
 def _choose_signing_time_ms(run_list: "RunList") -> int:

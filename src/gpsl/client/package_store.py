@@ -30,6 +30,7 @@ from gpsl.deployment.packages.archive import TASK_DIRECTORY_NAME, PackageError, 
 from gpsl.deployment.packages.signing import (
     CorruptPackageError,
     compute_package_id,
+    has_single_replica_signature,
     verify_digest,
     verify_signature,
 )
@@ -180,6 +181,7 @@ class PackageStore:
         assert settings.package
         if not (
             os.path.exists(self._approvals_directory / package_id)
+            or has_single_replica_signature(settings, self._authority)
             or self.confirmations.confirm_time(settings.package.signed_at_ms)
         ):
             raise UnconfirmedPackageError(

@@ -115,8 +115,8 @@ def _measure_burst(
     data = epochs.select_epoch(failures[0][0])
     indices = [index for other, index in failures if other is data]
     burst_size = measure_burst(data.is_unreadable, data.committed_list.sample_count, indices, requested_count)
-    if not (burst_size or all(epochs.select_epoch(other).is_unreadable(index) for other, index in failures)):
-        raise DataError("samples were unreadable for a moment")  # An outage ended before the probes.
+    if not all(epochs.select_epoch(other).is_unreadable(index) for other, index in failures):
+        raise DataError("samples were unreadable for a moment")  # An outage ended during the probes.
     if burst_size and data.allocation and MISSING_ROW in data.committed_list.get_rows(np.array(indices)):
         data.failed_requests.add(identity)
         if time.monotonic() >= data.reload_at:

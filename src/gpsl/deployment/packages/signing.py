@@ -19,6 +19,7 @@ from gpsl.settings import DeclaredRow, RunSettings, TaskPackage
 from gpsl.transport.signatures import Signer, find_signer
 
 _DOMAIN = b"gpsl task package 1"
+_SINGLE_REPLICA_DOMAIN = b"gpsl single replica 1"
 
 
 class CorruptPackageError(PackageError):
@@ -37,7 +38,9 @@ def replace_signature(settings: RunSettings, signer: Signer, signed_at_ms: int) 
     """The caller must trust `settings`."""
     assert settings.package
     certificate = signer.certificate.public_bytes(serialization.Encoding.DER)
-    package = replace(settings.package, certificate=certificate, signed_at_ms=signed_at_ms)
+    package = replace(
+        settings.package, certificate=certificate, signed_at_ms=signed_at_ms, single_replica_signature=b""
+    )
     signature = signer.sign_content(encode_signed_content(replace(settings, package=package)))
     return replace(settings, package=replace(package, signature=signature))
 
@@ -53,6 +56,21 @@ def verify_signature(settings: RunSettings, authority: x509.Certificate) -> None
             "`gpsl reissue`, the operator renews it with `gpsl run sign-task`"
         )
     check_package_size(package.byte_count)
+
+
+def sign_single_replica(settings: RunSettings, signer: Signer) -> RunSettings:
+    """`signer` must be that of the package."""
+    assert settings.package
+    signature = signer.sign_content(_SINGLE_REPLICA_DOMAIN + encode_signed_content(settings))
+    return replace(settings, package=replace(settings.package, single_replica_signature=signature))
+
+
+def has_single_replica_signature(settings: RunSettings, authority: x509.Certificate) -> bool:
+    package = settings.package
+    assert package
+    content = _SINGLE_REPLICA_DOMAIN + encode_signed_content(settings)
+    signer = find_signer(content, package.single_replica_signature, package.certificate, authority)
+    return signer is not None and signer.role == "operator"
 
 
 def get_latest_signing_time_ms(all_settings: Iterable[RunSettings]) -> int:
