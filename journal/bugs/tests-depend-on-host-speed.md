@@ -39,3 +39,6 @@ The [removed tests](../decisions/removed-split-tests.md) have their own entry.
 **Limit.** The clock also stops for a healthy client that the leader awaits without ever recording its progress. A test notices that only if it expects another timeout meanwhile.
 
 **Cost.** None for the product. The slow download takes 3 s more.
+
+`test_input_of_a_single_sample_is_not_recoverable_from_the_reply` failed once under load. Its control took the words before the pairwise masks for unmasked, but the
+key holder has added the sum's mask by then, and the order of the replies selects that client. It now takes them from the encoder.

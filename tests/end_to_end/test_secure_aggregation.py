@@ -3,10 +3,10 @@
 import numpy as np
 import pytest
 
+from gpsl.client.connection import protocol
 from gpsl.client.passes.engine import ClientEngine
 from gpsl.ledger import commands
 from gpsl.protocol import client_messages as wire
-from gpsl.protocol.masking import GradientMasker
 from gpsl.sampling import iterate_batches
 from gpsl.transport.framing import encode_frames
 from tests.end_to_end.cluster import BATCH_SIZE
@@ -26,15 +26,16 @@ def can_recover_input(data, dtype, features):
 
 def test_input_of_a_single_sample_is_not_recoverable_from_the_reply(cluster, monkeypatch):
     gradients, replies, run_backward = [], [], ClientEngine.run_backward
-    unmasked_words, add_masks = [], GradientMasker.add_masks
+    unmasked_words, encode_gradient = [], protocol.encode_gradient
 
     def record_gradient(*arguments):
         gradients.append(run_backward(*arguments))
         return gradients[-1]
 
-    def record_words(masker, words, *arguments):
+    def record_words(*arguments):
+        words = encode_gradient(*arguments)  # The key holder, which timing selects, adds a mask right after.
         unmasked_words.append(words.copy())
-        add_masks(masker, words, *arguments)
+        return words
 
     def record_reply(_, reply):
         if isinstance(reply, wire.BackwardReply):
@@ -42,7 +43,7 @@ def test_input_of_a_single_sample_is_not_recoverable_from_the_reply(cluster, mon
         return encode_frames(reply)
 
     monkeypatch.setattr(ClientEngine, "run_backward", record_gradient)
-    monkeypatch.setattr(GradientMasker, "add_masks", record_words)
+    monkeypatch.setattr(protocol, "encode_gradient", record_words)
     with replace_client(cluster) as dialer:
         dialer.fault = record_reply
         cluster.train({"sample_counts": SAMPLE_COUNTS}, window_steps=1, pipeline_depth=1)
