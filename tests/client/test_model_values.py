@@ -147,7 +147,8 @@ def test_hook_that_adds_a_penalty_is_refused(start_engine, coefficient):
 
 @pytest.mark.parametrize("name", STATEFUL_MODELS)
 def test_state_that_a_later_pass_reads_is_refused_by_name(start_engine, monkeypatch, name):
-    monkeypatch.setattr(ConfigurableTask, "load_validation_dataset", ConfigurableTask.load_dataset)
+    if name == "evaluation":
+        monkeypatch.setattr(ConfigurableTask, "load_validation_dataset", ConfigurableTask.load_dataset)
     build_model, path = STATEFUL_MODELS[name]
     with pytest.raises(TaskError, match=f"keeps state in .*{path}"):
         start_engine(build_model)
@@ -194,3 +195,12 @@ def test_model_of_all_instances_keeps_no_cache_of_the_checks(start_engine):
     model = VALID_MODELS["cache_of_buffer"]()
     start_engine(lambda: model)
     assert model.cache is None
+
+
+@pytest.mark.parametrize("build_last_layer", [nn.Identity, lambda: Layer(lambda _, x: x)])
+def test_checks_keep_a_frozen_parameter_outside_the_state_dict(start_engine, build_last_layer):
+    frozen_layer = nn.Linear(FEATURES, FEATURES, bias=False).requires_grad_(False)
+    frozen_layer.register_state_dict_post_hook(lambda _, state, prefix, __: state.__delitem__("0.weight"))
+    expected = frozen_layer.weight.clone()
+    start_engine(lambda: nn.Sequential(frozen_layer, nn.Linear(FEATURES, FEATURES), build_last_layer()))
+    assert frozen_layer.weight.equal(expected)

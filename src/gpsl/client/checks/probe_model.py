@@ -71,10 +71,16 @@ class ProbeModel:
     def perturb_weights(
         self, weights: memoryview, scale: float, seed: int, is_frozen_kept: bool
     ) -> memoryview:
-        """Move each parameter away from 0 by about `scale` times its magnitude, also one that starts at 0."""
+        """Move each parameter away from 0 by about `scale` times its magnitude, also one that starts at 0.
+
+        A parameter outside the `state_dict` is skipped: no weights restore it, and training may share it.
+        """
         model, generator = self.model, np.random.default_rng(seed)
         model.codec.load_weights(weights)
+        stored_ids = set(map(id, model.module.state_dict(keep_vars=True).values()))
         for parameter in model.parameters if is_frozen_kept else model.module.parameters():
+            if id(parameter) not in stored_ids:
+                continue
             if type(parameter) is torch.nn.Parameter and _is_dense_float(values := parameter.data):
                 floor = math.sqrt(len(values) / values.numel()) if values.ndim > 1 else MIN_VECTOR_MAGNITUDE
                 magnitude = max(values.float().square().mean().sqrt().item(), floor)
