@@ -20,6 +20,7 @@ class Clinic:
         self.load_datasets = load_datasets or (lambda: self.datasets)
         self.salt, self.summary, self.trained = b"secret", b"", set()
         self.run_index, self.is_evaluation, self.past_summaries = -1, False, {}
+        self.has_export_sources = True
         self.start_run()
 
     def start_run(self, has_initial_weights=False, is_evaluation=False, source_index=None):
@@ -57,8 +58,13 @@ class Clinic:
         self.salt = salt or self.salt
         self.restart_client()
 
+    def build_context(self, step):
+        return wire.SplitContext(
+            step, self.summary, self.has_initial_weights, has_export_sources=self.has_export_sources
+        )
+
     def take_inventory(self):
-        context = wire.SplitContext(self.step, self.summary, self.has_initial_weights)
+        context = self.build_context(self.step)
         self.request_id = getattr(self, "request_id", 0) + 1
         request = wire.InventoryRequest(self.request_id, self.step, self.allocation, [], context)
         return self.worker.take_inventory(request)
@@ -88,7 +94,7 @@ class Clinic:
         """Return the sorted numbers of the validated samples. Without `step`, none may have been trained."""
         if datasets:
             self.datasets = datasets
-        context = wire.SplitContext(step or self.step, self.summary, self.has_initial_weights)
+        context = self.build_context(step or self.step)
         numbers, self.skipped_count, first_row = [], 0, 0
         while first_row == 0 or first_row < self.reply.total_rows:
             request = wire.ValidationRequest(1, 0, WEIGHTS, first_row, 70, split_context=context)

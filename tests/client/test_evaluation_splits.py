@@ -8,6 +8,7 @@ import pytest
 from torch.utils.data import Subset
 
 import gpsl
+from gpsl.client.records import write_previous_run_id
 from gpsl.client.validation.split_store import SPLIT_HISTORIES_DIRECTORY_NAME
 from tests.client.split_clinic import Clinic
 from tests.client.test_sample_identity import NumberedSamples
@@ -70,6 +71,15 @@ def create_patients(numbers):
     samples = create_samples(numbers)
     samples.sample_groups = [f"patient {number % 100}" for number in numbers]
     return samples
+
+
+@pytest.mark.parametrize("new_numbers", [[], [99], [50]])
+def test_groups_that_are_added_after_training_exclude_the_trained_ones(tmp_path, new_numbers):
+    """Sample 50 is new, so the weights have not learned from its patient."""
+    clinic = Clinic(tmp_path)
+    clinic.run_epoch(create_samples(range(45)), create_samples(range(140, 160)))
+    split = create_patients([*range(45), *new_numbers]), create_patients(range(140, 160))
+    assert evaluate_weights(clinic, split, 0) == list(range(145, 160))
 
 
 SPLITS = OVERLAPS | {
@@ -146,13 +156,34 @@ def test_pixels_count_only_for_the_lineage(tmp_path):
     assert results == [list(range(10, 30)), list(range(20, 30)), list(range(20)), []]
 
 
-def test_histories_of_format_1_keep_their_lineage(tmp_path):
+def load_format_1_histories(tmp_path):
     """0.5.0 wrote them for the first two runs of the test of a fine-tuning run's declaration."""
     clinic = Clinic(tmp_path)
     shutil.copytree(
         FIXTURES / "e987dbab-split-histories", clinic.state_directory / SPLIT_HISTORIES_DIRECTORY_NAME
     )
     clinic.run_index = 1
+    return clinic
+
+
+def test_format_1_export_from_random_weights_counts_no_other_run(tmp_path):
+    clinic = load_format_1_histories(tmp_path)
+    clinic.has_export_sources = False
+    split = create_samples(range(200, 240)), create_samples(range(60))
+    assert evaluate_weights(clinic, split, 1) == list(range(60))
+
+
+@pytest.mark.parametrize("has_marker", [False, True])
+def test_format_1_export_counts_no_later_run(tmp_path, has_marker):
+    clinic = load_format_1_histories(tmp_path)
+    if has_marker:  # It reverses the order of the two runs, so that the one with the declaration is first.
+        write_previous_run_id(clinic.state_directory / "records" / bytes(16).hex(), bytes([1] * 16))
+    split = create_samples([*range(40), *range(200, 240)]), create_samples(range(60))
+    assert evaluate_weights(clinic, split, 1) == list(range(0 if has_marker else 40, 60))
+
+
+def test_histories_of_format_1_keep_their_lineage(tmp_path):
+    clinic = load_format_1_histories(tmp_path)
     clinic.start_run()
     clinic.run_epoch(create_samples(range(60)), None)
     for source_index in (0, 1):

@@ -105,6 +105,8 @@ class RunState(msgspec.Struct):
     """The clients that any evaluation of this run has covered."""
     split_summaries: dict[int, bytes] = {}
     """The split summary of each client's last committed inventory, in this run or an earlier one."""
+    has_export_sources: bool = True
+    """False if the run `settings.weights_run_id` began from random weights."""
     last_epoch_counts: EpochCounts | None = None
     """Set once `epoch` is the one after the last, which only lends samples to the last step."""
     schedule: WindowSchedule | None = None

@@ -53,6 +53,7 @@ class PastRun(msgspec.Struct, frozen=True):
     max_sample_counts: dict[int, int] = {}
     samples_digest: bytes = b""
     """As in `RunState`."""
+    has_initial_weights: bool = True
 
 
 class ClusterState(msgspec.Struct):
@@ -192,6 +193,11 @@ class ClusterState(msgspec.Struct):
             self.past_split_summaries = dict(entries[-MAX_SUMMARIZED_RUNS:])
         summaries = next(reversed(self.past_split_summaries.values()), {})
         run.split_summaries = summaries | self.past_split_summaries.get(command.settings.weights_run_id, {})
+        run.has_export_sources = all(
+            past.has_initial_weights
+            for past in (*self.past_runs, summarize_run(previous))
+            if past.run_id == command.settings.weights_run_id
+        )
         if predecessor is None:
             # Earlier releases counted a run that had lost its pool as finished.
             assert previous.is_finished or previous.get_remaining_samples() == 0
@@ -370,6 +376,7 @@ def summarize_run(run: RunState) -> PastRun:
         is_deleted=run.is_deleted,
         max_sample_counts=run.max_sample_counts,
         samples_digest=run.samples_digest,
+        has_initial_weights=run.initial_weights_digest is not None,
     )
 
 

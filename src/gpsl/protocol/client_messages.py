@@ -91,6 +91,8 @@ class SplitContext(msgspec.Struct, frozen=True, array_like=True):
     """The current one. With None, every uploaded row counts as trained."""
     passed_positions: PositionRange | None = None
     """As in `RowProgress`."""
+    has_export_sources: bool = True
+    """False if the run `RunSettings.weights_run_id` began from random weights."""
 
 
 class Heartbeat(Message, tag="Heartbeat"):

@@ -87,14 +87,14 @@ class SplitHistory(msgspec.Struct, frozen=True):
         return np.frombuffer(self.encoded_groups, "<u8")
 
     def add_listing(self, listing: SplitListing, step: int) -> Self:
-        generation, keys = len(self.steps), listing.validation.keys
+        generation, keys, groups = len(self.steps), listing.validation.keys, listing.training_groups
         is_admitted = self._find_admissible(listing) & ~listing.is_overlapping
         return replace(
             self,
             steps=(*self.steps, step),
             encoded_trained=_merge_rows(self._trained, _build_trained_rows(listing.training, generation)),
             encoded_admitted=_merge_rows(_build_admitted_rows(keys[is_admitted], generation), self._admitted),
-            encoded_groups=np.union1d(self._trained_groups, listing.training_groups).tobytes(),
+            encoded_groups=np.union1d(self._trained_groups, groups[groups != 0]).tobytes(),
             encoded_listed_keys=keys.tobytes(),
             kind=listing.kind if listing.validation_reader else self.kind,
             problem=listing.problem if listing.validation_reader else None,
@@ -121,8 +121,10 @@ class SplitHistory(msgspec.Struct, frozen=True):
     def _find_admissible(self, listing: SplitListing) -> Array:
         """Return the mask of the validation rows of `listing` that no generation so far has trained on."""
         is_admissible = self._find_untrained(listing.validation, listing.training)
-        is_admissible &= ~np.isin(listing.validation_groups, self._trained_groups)
-        if len(listing.training.keys) and np.isin(listing.training.keys, self._trained["key"]).all():
+        is_trained = np.isin(listing.training.keys, self._trained["key"])
+        present_groups = listing.select_training_groups(is_trained)  # They may be newer than the training.
+        is_admissible &= ~listing.find_shared_groups(np.append(self._trained_groups, present_groups))
+        if len(is_trained) and is_trained.all():
             is_admissible &= ~listing.is_overlapping  # An overlap of indices shows in no key.
         return is_admissible
 

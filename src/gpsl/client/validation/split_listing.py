@@ -70,6 +70,15 @@ class SplitListing:
     def is_held_out(self) -> bool:
         return self.validation_reader is not None and is_held_out(self.validation_reader.dataset)
 
+    def find_shared_groups(self, groups: Array) -> Array:
+        """Return the mask of the validation rows whose group is in `groups`."""
+        return np.isin(self.validation_groups, groups[groups != 0])
+
+    def select_training_groups(self, key_mask: Array) -> Array:
+        """Return the groups of the rows that `key_mask` selects in `training`, or all if a row has no key."""
+        has_row_keys = self.kind != "base_indices" and len(key_mask) == len(self.training_groups)
+        return self.training_groups[key_mask if has_row_keys else slice(None if key_mask.any() else 0)]
+
 
 def list_split(
     source: DatasetSource,
@@ -84,11 +93,10 @@ def list_split(
             "a validation dataset that training does not read"
         )
     listing = _list_samples(source, training, validation, previous_kind)
-    groups = list_group_keys(training)
-    listing.training_groups = groups[groups != 0]
+    listing.training_groups = list_group_keys(training)
     if len(listing.is_overlapping):
         listing.validation_groups = list_group_keys(validation)
-        listing.is_overlapping |= np.isin(listing.validation_groups, listing.training_groups)
+        listing.is_overlapping |= listing.find_shared_groups(listing.training_groups)
     return listing
 
 

@@ -22,7 +22,7 @@ from gpsl.client.datasets.dataset_source import DatasetSource
 from gpsl.client.datasets.row_reader import RowReader
 from gpsl.client.datasets.sample_keys import INPUT_FORMAT, SlowDatasetError, iterate_chunks, list_sample_ids
 from gpsl.client.datasets.sample_search import compute_input_digests
-from gpsl.client.records import read_invalidated_ranges
+from gpsl.client.records import read_invalidated_ranges, read_previous_run_ids
 from gpsl.client.state_file import StateFile, StateFileError
 from gpsl.client.validation.former_splits import FORMER_SPLITS_DIRECTORY_NAME, FormerSplit, read_former_split
 from gpsl.client.validation.lineage import Lineage, RunOrigin, find_lineage
@@ -85,7 +85,7 @@ class SplitStore:
         """`run_directory` holds the run's records, and has its id as its name."""
         self._source, self._state_directory = source, state_directory
         self._run_name, self._salt, self._is_synced = run_directory.name, salt, is_synced
-        self._run_id = bytes.fromhex(self._run_name)
+        self._run_id, self._records_directory = bytes.fromhex(self._run_name), run_directory.parent
         self.trained_images = TrainedImages(
             state_directory,
             self._run_id,
@@ -157,7 +157,7 @@ class SplitStore:
         if not context.has_initial_weights:
             return frozenset()
         source_names = self._read_file().source_names
-        return self._find_lineage().run_names if source_names is None else source_names
+        return self._find_lineage(context).run_names if source_names is None else source_names
 
     def find_history(self, context: SplitContext) -> SplitHistory | None:
         version = self._find_version(context)
@@ -215,7 +215,7 @@ class SplitStore:
         lineage = Lineage()
         if context.has_initial_weights:
             self._save_lost_summary(context)
-            lineage = self._find_lineage()
+            lineage = self._find_lineage(context)
         self.trained_images.inherit_lost_keys(lineage.run_names)
         if version := self._restore_version(self._run_name, context, listing, lineage):
             return version
@@ -244,8 +244,9 @@ class SplitStore:
                     replace(stored, format_version=2, source_names=sources, ledger_summary=context.summary)
                 )
 
-    def _find_lineage(self) -> Lineage:
-        return find_lineage(self._read_origins(), self._source.engine.settings.weights_run_id.hex())
+    def _find_lineage(self, context: SplitContext) -> Lineage:
+        exported_name = self._source.engine.settings.weights_run_id.hex()
+        return find_lineage(self._read_origins(), exported_name, context.has_export_sources)
 
     def _read_origins(self) -> dict[str, RunOrigin]:
         directories = (
@@ -255,7 +256,10 @@ class SplitStore:
         )
         paths = (path for name in directories for path in (self._state_directory / name).glob("*"))
         names = {path.name for path in paths if path.name.isalnum()}  # Not the temporary files.
-        return {name: _build_origin(self._read_file(name)) for name in names - {self._run_name}}
+        return {
+            name: _build_origin(self._read_file(name), read_previous_run_ids(self._records_directory / name))
+            for name in names - {self._run_name}
+        }
 
     def _find_previous_kind(self, version: _Version | None, training: Any) -> KeyKind | None:
         """An evaluation without training samples compares by the keys of the runs that had some."""
@@ -263,7 +267,7 @@ class SplitStore:
             return version.history.kind
         if not self._source.engine.settings.is_evaluation or len(training):
             return None
-        files = map(self._read_file, sorted(self._find_lineage().history_names))
+        files = map(self._read_file, sorted(self._find_lineage(SplitContext()).history_names))
         kinds = (version.history.kind for file in files for version in file.versions)
         return next((kind for kind in kinds if kind not in (None, "declaration")), None)
 
@@ -353,7 +357,7 @@ class SplitStore:
         return StateFile(path, _RunFile, self._is_synced)
 
 
-def _build_origin(stored: _RunFile) -> RunOrigin:
+def _build_origin(stored: _RunFile, previous_names: list[str]) -> RunOrigin:
     version = next(iter(stored.versions), None)
     if stored.ledger_summary:
         has_inherited = msgspec.msgpack.decode(stored.ledger_summary, type=SplitSummary).has_inherited
@@ -363,7 +367,9 @@ def _build_origin(stored: _RunFile) -> RunOrigin:
     else:
         has_inherited = False
     has_history = bool(version or stored.ledger_summary)
-    return RunOrigin(stored.is_evaluation, has_history, stored.source_names, has_inherited)
+    return RunOrigin(
+        stored.is_evaluation, has_history, stored.source_names, has_inherited, frozenset(previous_names)
+    )
 
 
 def _decode_summary(context: SplitContext) -> SplitSummary | None:

@@ -231,6 +231,7 @@ def build_split_context(run: RunState, client: int, step: int) -> SplitContext:
         run.initial_weights_digest is not None,
         run.epoch.index if run.epoch else 0,
         run.get_passed_positions(client),
+        run.has_export_sources,
     )
 
 
