@@ -11,6 +11,6 @@ Damaged progress files can only prove a use. Without a use and with incomplete e
 
 **Test.** tests/audit/test_sample_lookup.py.
 
-**Cost.** A clinic that joined after the cluster's first run gets "unknown" for an unused sample, because its files equal those after a state loss.
+**Cost.** In records of 0.5.0, a run that the clinic has missed gives "unknown" for an unused sample, because it looks like a lost one.
 
 **Open.** A record file that is cut exactly at the end of a record, or the last of its kind if it is deleted, looks complete without the ledger.

@@ -5,12 +5,11 @@ Case `power_loss_reports_dropped_sample_as_used`, found by an independent test o
 **Symptom.** A dropped client received the chain and its withdrawal, and lost power a second later. `gpsl audit --sample-id` then named a step that lacked the sample.
 
 **Cause.** The links were synced, but the withdrawal's directory entry was not.
+A new session also got its links from the gateway before the coordinator sent the withdrawals, so a client could stop between the two.
 
-**Fix.** `write_invalidated_range` syncs the directory.
+**Fix.** `write_invalidated_range` syncs the directory. The gateways hold the committed withdrawals (`MembershipUpdate`), and send them before any later link.
+A client that cannot write one accepts no further link in that session.
 
-**Test.** `test_withdrawal_is_durable`.
+**Test.** `test_withdrawal_is_durable`, and `test_links_without_their_withdrawal_show_no_use`, which stops the client after each message of a gateway.
 
-**Cost.** One directory sync for each withdrawal in each session. Not measured.
-
-**Open.** A new session gets its links from the gateway before the coordinator sends the withdrawals. A client that stops between the two, and does not connect again in that run, still reports the use.
-A fix needs the withdrawals in the announcement, and was not attempted. Test: `test_links_without_their_withdrawal_show_no_use`.
+**Cost.** One directory sync for each withdrawal in each session, and one message to each gateway for each change of the members. Not measured.

@@ -5,13 +5,21 @@ import shutil
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from gpsl.audit.sample_lookup import find_sample_uses, format_lookup
 from gpsl.client.records import write_invalidated_range
+from gpsl.client.worker import ClientWorker
 from gpsl.ledger.chain import LINK_BYTES, MAGIC
 from gpsl.ledger.commands import InvalidatedWindowRange, PositionRange, PositionSet
+from gpsl.ledger.state import ClientEntry
+from gpsl.protocol import client_messages as wire
 from gpsl.protocol.stored_rows import RowProgress
+from gpsl.replica.coordinator.membership.gateway_updates import MembershipFeed
+from gpsl.replica.gateway.core import Gateway
+from gpsl.replica.messages import gateway_messages as local
 from tests.audit.recorded_run import RecordedRun
+from tests.audit.test_stored_windows import build_run as build_stored_run
 from tests.client.test_recheck import upload_epoch
 from tests.client.test_row_uploads import (
     SAMPLE_COUNT,
@@ -20,6 +28,11 @@ from tests.client.test_row_uploads import (
     start_uploader,
     upload_ranks,
 )
+from tests.client.test_worker import start_worker
+from tests.ledger.chains import MemoryChain
+from tests.replica.gateway.test_gateway import TERM, build_join, connect_client
+from tests.simulations.cluster.model import FINGERPRINT
+from tests.simulations.cluster.transport import MemoryArena
 
 TRAINED_RANK, DROPPED_RANK = 10, 11
 
@@ -124,12 +137,95 @@ def test_withdrawal_is_durable(tmp_path, monkeypatch):
     assert synced_names == ["withdrawal-2-3-1"]
 
 
-@pytest.mark.xfail(strict=True, reason="a new session gets its links before its withdrawals")
-def test_links_without_their_withdrawal_show_no_use(tmp_path):
-    run = RecordedRun([40, 40], 8, window_steps=1).commit_windows(2)
+def start_gateway(run, feed):
+    (chain := MemoryChain()).content = run.links
+    gateway = Gateway(lambda _: None, lambda _: chain, MemoryArena())
+    gateway.handle_command(local.Roster([ClientEntry(name, [1]) for name in run.names], 300.0))
+    gateway.handle_command(
+        local.Leadership(
+            TERM,
+            run.run_id,
+            run.state.settings,
+            FINGERPRINT,
+            run.state.link_count,
+            previous_run_id=run.cluster.get_previous_run_id(),
+            membership=feed.take_update(run.state),
+            last_training_run_ids=run.cluster.find_last_training_runs(),
+        )
+    )
+    return gateway
+
+
+def build_current_join(run):
+    return replace(
+        build_join(), run_id=run.run_id, link_count=run.state.link_count, chain_hash=run.state.chain_hash
+    )
+
+
+@pytest.mark.parametrize("case", ["open session", "new session", "new leader"])
+def test_links_without_their_withdrawal_show_no_use(tmp_path, case):
+    """The dropped client stops after each message of its session in turn."""
+    run, feed = RecordedRun([40, 40], 8, window_steps=1).commit_windows(2), MembershipFeed()
+    gateway, join, run.chains[1] = start_gateway(run, feed), build_current_join(run), bytes(run.links)
+    channel = connect_client(gateway, join, "clinic-1") if case == "open session" else None
     run.load_window()
     index = int(np.frombuffer(run.records[1][-1].indices, "<u4")[0])
     run.depart_client(1)
     run.attempt -= 1  # The attempt continues.
+    gateway.handle_command(feed.take_update(run.state))
     run.commit_windows().write_files(tmp_path)
-    assert not find_sample_uses(str(index), tmp_path, tmp_path / "records" / "clinic-1").is_trained
+    gateway.handle_command(local.ChainExtended(run.state.link_count, True))
+    gateway = start_gateway(run, MembershipFeed()) if case == "new leader" else gateway
+    directory = run.get_run_directory(tmp_path, 1)
+    for message in (channel or connect_client(gateway, join, "clinic-1")).messages:
+        if isinstance(message, wire.RowsWithdrawn):
+            write_invalidated_range(directory, message.invalidated_range)
+        elif isinstance(message, wire.ChainUpdate):
+            run.chains[1] = run.chains[1][: message.first_index * LINK_BYTES] + message.links
+            run.write_commits(tmp_path)
+        assert not find_sample_uses(str(index), tmp_path, directory.parent).is_trained
+    assert run.chains[1] == run.links
+
+
+def open_announced_worker(directory, run, name="clinic-0"):
+    messages = connect_client(start_gateway(run, MembershipFeed()), build_current_join(run), name).messages
+    announcement = next(message for message in messages if isinstance(message, wire.Announcement))
+    source, records_directory = start_worker(directory / "other")._source, directory / "records" / name
+    return ClientWorker(source.engine, announcement, source.context, directory, records_directory, b"", False)
+
+
+def look_up_unused_index(directory, name="clinic-0"):
+    return format_lookup(find_sample_uses("99", directory, directory / "records" / name))
+
+
+@pytest.mark.parametrize("case", ["restart", "state loss", "new client"])
+def test_state_loss_within_a_run_makes_the_use_unknown(tmp_path, case):
+    run = RecordedRun([32, 32], 8, window_steps=1).commit_windows(2)
+    if case == "restart":
+        run.write_files(tmp_path)
+    elif case == "new client":
+        del run.state.max_sample_counts[0]
+    open_announced_worker(tmp_path, run)
+    run.write_files(tmp_path)
+    assert ("use is unknown" in look_up_unused_index(tmp_path)) == (case == "state loss")
+
+
+@pytest.mark.parametrize("case", ["evaluation", "absence", "lost run"])
+def test_only_a_run_with_the_client_needs_its_records(tmp_path, case):
+    (first := RecordedRun([32], 8).commit_windows()).write_files(tmp_path)
+    second = RecordedRun([32], 8, previous=first).commit_windows()
+    second.state.settings = replace(second.state.settings, is_evaluation=case == "evaluation")
+    if case == "absence":
+        second.state.max_sample_counts.clear()
+    open_announced_worker(tmp_path, RecordedRun([32], 8, previous=second))
+    assert ("use is unknown" in look_up_unused_index(tmp_path)) == (case == "lost run")
+
+
+def test_progress_record_states_the_links_of_a_truncated_chain(tmp_path):
+    run = build_stored_run()
+    run.write_files(tmp_path)
+    open_announced_worker(tmp_path, run).record_progress(RowProgress(run.state.step_count, 0, None, [], []))
+    assert run.audit(tmp_path).passed
+    run.chains[0] = bytes(run.links[:-LINK_BYTES])
+    result = run.audit(tmp_path)
+    assert (result.status, result.unverified_clients) == ("unverified", ["clinic-0"])

@@ -47,9 +47,7 @@ class Clinic:
             source.engine.settings = replace(
                 source.engine.settings.disable_training(), weights_run_id=source_id
             )
-        run = SimpleNamespace(
-            run_id=bytes([self.run_index] * 16), client_index=0, previous_run_id=b"", code_key=""
-        )
+        run = wire.Announcement(1, bytes([self.run_index] * 16), source.engine.settings, 0, 0)
         directories = self.state_directory, self.state_directory / "records"
         self.worker = ClientWorker(source.engine, run, source.context, *directories, self.salt, False)
 

@@ -66,7 +66,7 @@ def start_worker(directory, epochs=1, syncs_records=False, salt=b"secret", **tas
     settings = RunSettings(training, task={"classes": CLASSES})
     engine = ClientEngine(settings, torch.device("cpu"))
     vars(engine.task).update(task_methods)
-    announcement = SimpleNamespace(run_id=bytes(16), client_index=0, previous_run_id=b"\x01", code_key="")
+    announcement = wire.Announcement(1, bytes(16), settings, 0, 0, previous_run_id=b"\x01")
     context = ClientContext("North", 0, directory)
     return ClientWorker(engine, announcement, context, directory, directory / "records", salt, syncs_records)
 

@@ -68,7 +68,7 @@ def audit_entries(
     evidence.check_records()
     for client, directory in enumerate(directories or ()):
         chains.check_link_count(
-            names[client], directory, link_counts[client], evidence.get_link_count(client)
+            names[client], directory, link_counts[client], evidence.read_link_count(client, directory)
         )
     incomplete_clients = [
         name

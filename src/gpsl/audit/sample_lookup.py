@@ -17,11 +17,12 @@ from gpsl.client.connection.chain import HEAD_NAME
 from gpsl.client.datasets.sample_list import is_digest_of_ids, read_sample_ids
 from gpsl.client.records import (
     CHAIN_FILE_NAME,
+    LOST_RECORDS_NAME,
     RUN_DIRECTORY_PATTERN,
     list_record_files,
     merge_revisions,
     read_invalidated_ranges,
-    read_previous_run_ids,
+    read_required_run_ids,
     read_sample_records,
 )
 from gpsl.client.upload_records import PROGRESS_FILE_PREFIX
@@ -63,6 +64,8 @@ class SampleLookup(msgspec.Struct, frozen=True):
     uploads: list[SampleUpload]
     missing_files: list[str] = []
     """The files and run directories that the remaining records imply."""
+    incomplete_runs: list[str] = []
+    """The run directories that the client created after it had lost its earlier records of the run."""
 
     @property
     def is_trained(self) -> bool:
@@ -118,6 +121,7 @@ def find_sample_uses(sample_id: str, lists_directory: Path, records_directory: P
         damaged_files,
         uploads,
         missing_files,
+        [str(directory) for directory in directories if (directory / LOST_RECORDS_NAME).exists()],
     )
 
 
@@ -150,7 +154,9 @@ def format_lookup(lookup: SampleLookup) -> str:
     for path, offset in lookup.damaged_files.items():
         lines.append(f"{path} was not searched from byte {offset:,} on: its record there is corrupt or lost")
     lines += [f"{path} was not searched: it is missing" for path in lookup.missing_files]
-    if not lookup.is_trained and (lookup.unsearched_epochs or lookup.damaged_files or lookup.missing_files):
+    lines += [f"{path} lacks the records from before a state loss" for path in lookup.incomplete_runs]
+    gaps = lookup.unsearched_epochs, lookup.damaged_files, lookup.missing_files, lookup.incomplete_runs
+    if not lookup.is_trained and any(gaps):
         lines.append("the sample's use is unknown, because these records are incomplete")
     return "\n".join(lines)
 
@@ -165,9 +171,9 @@ def _find_damaged_files(directory: Path) -> dict[str, int]:
 
 
 def _find_missing_files(directory: Path) -> list[Path]:
-    """A client numbers each kind of file from 0, and names the previous run in a marker file."""
+    """A client numbers each kind of file from 0, and names its previous run in a marker file."""
     paths = _list_evidence_files(directory)
-    expected = {directory.parent / run_id for run_id in read_previous_run_ids(directory)}
+    expected = {directory.parent / run_id for run_id in read_required_run_ids(directory)}
     expected.update([directory / CHAIN_FILE_NAME] if paths else ())
     for path in paths:
         prefix, _, number = path.name.partition("-")

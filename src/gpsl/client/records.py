@@ -7,6 +7,8 @@ A records directory has one subdirectory for each run, named by the run id in he
   framed by `gpsl.storage.records`. Format 1 lacks the last three fields of a record.
 - `uploads-NNNNNN`: see `gpsl.client.upload_records`.
 - `previous-run-ID`: an empty file that names the run before this one in the ledger, if any.
+- `last-training-run-ID`: the same for the last earlier training run with this client. ID is empty for none.
+- `lost-records`: an empty file, if the directory was created after the client had served this run.
 - `gradient-windows`, of 0.3.0 only: ignored.
 - `withdrawal-STEP-PLANNED_STEPS-ATTEMPT`: an empty file for each received `InvalidatedWindowRange`.
 
@@ -40,6 +42,7 @@ MAX_RECORDED_LABEL_BYTES = 1024
 MAX_HEADER_BYTES = 4096
 CHAIN_FILE_NAME = HISTORY_NAME
 RECORDS_DIRECTORY_NAME = "records"
+LOST_RECORDS_NAME = "lost-records"
 SAMPLE_FILE_PREFIX = "samples"
 UPLOAD_FILE_PREFIX = "uploads"
 RUN_DIRECTORY_PATTERN = re.compile("([0-9a-f]{2})+")
@@ -179,6 +182,17 @@ def write_previous_run_id(run_directory: Path, previous_run_id: bytes) -> None:
 def read_previous_run_ids(run_directory: Path) -> list[str]:
     """Return them in hexadecimal. A run has at most one."""
     return [path.name.rpartition("-")[2] for path in run_directory.glob("previous-run-?*")]
+
+
+def write_last_training_run_id(run_directory: Path, run_id: bytes | None) -> None:
+    if run_id is not None and not (path := run_directory / f"last-training-run-{run_id.hex()}").exists():
+        path.touch()
+
+
+def read_required_run_ids(run_directory: Path) -> list[str]:
+    """Return, in hexadecimal, the last earlier run that may have used the client's samples."""
+    run_ids = [path.name.rpartition("-")[2] for path in run_directory.glob("last-training-run-*")]
+    return list(filter(None, run_ids)) if run_ids else read_previous_run_ids(run_directory)
 
 
 def write_invalidated_range(run_directory: Path, invalidated_range: InvalidatedWindowRange) -> None:

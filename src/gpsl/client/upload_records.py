@@ -57,7 +57,9 @@ class ProgressRecord(msgspec.Struct, array_like=True):
     dropped_positions: list[PositionRange]
     replaced_positions: list[PositionRange] = []
     void_positions: list[PositionSet] | None = None
-    """Formats 1 to 3 lack it."""
+    """Formats 1 to 3 lack this and the next."""
+    link_count: int = 0
+    """The length of the client's chain when the report arrived."""
 
 
 def read_upload_records(run_directory: Path) -> Iterator[tuple[RecordsHeader, list[UploadRecord]]]:

@@ -43,13 +43,16 @@ from gpsl.client.prefetch.recheck import Rechecker
 from gpsl.client.prefetch.row_uploader import RowUploader
 from gpsl.client.records import (
     CHAIN_FILE_NAME,
+    LOST_RECORDS_NAME,
     MAX_RECORDED_LABEL_BYTES,
     RECORDED_DIGEST_BYTES,
     UPLOAD_FILE_PREFIX,
     RecordWriter,
     SampleRecord,
+    list_record_files,
     restore_run_directory,
     write_invalidated_range,
+    write_last_training_run_id,
     write_previous_run_id,
 )
 from gpsl.client.upload_records import PROGRESS_FILE_PREFIX, ProgressRecord, UploadRecord
@@ -90,8 +93,13 @@ class ClientWorker:
     ) -> None:
         self._run_directory = run_directory = records_directory / announcement.run_id.hex()
         run_directory.mkdir(parents=True, exist_ok=True)
-        self._previous_run_id = announcement.previous_run_id
-        write_previous_run_id(run_directory, self._previous_run_id)  # Opening the chain syncs the directory.
+        self._announcement = announcement
+        self._write_run_markers()  # Opening the chain syncs the directory.
+        has_served = announcement.has_been_member and announcement.link_count > 1
+        if has_served and not (
+            (run_directory / CHAIN_FILE_NAME).exists() or list_record_files(run_directory)
+        ):
+            (run_directory / LOST_RECORDS_NAME).touch()
         self.fingerprint = engine.fingerprint
         self._chain_files = ChainFiles(run_directory, announcement.run_id, syncs_records)
         self.chain = ClientChain(announcement.run_id, self._chain_files)
@@ -99,7 +107,6 @@ class ClientWorker:
         self._sealed_labels = SealedLabels(run_directory)
         self._sealed_gradients = SealedGradients(state_directory, announcement.run_id, announcement.code_key)
         self._engine = engine
-        self._announcement = announcement
         self._source = DatasetSource(engine, context, announcement.client_index, on_load=on_load)
         self._splits = SplitStore(self._source, state_directory, run_directory, salt, syncs_records)
         self._epochs = OpenEpochs(
@@ -151,7 +158,11 @@ class ClientWorker:
     def _restore_records(self) -> None:
         if not os.access(self._chain_path, os.F_OK):
             restore_run_directory(self._run_directory, self.chain)
-            write_previous_run_id(self._run_directory, self._previous_run_id)
+            self._write_run_markers()
+
+    def _write_run_markers(self) -> None:
+        write_previous_run_id(self._run_directory, self._announcement.previous_run_id)
+        write_last_training_run_id(self._run_directory, self._announcement.last_training_run_id)
 
     def upload_rows(self, request: wire.RowRequest, link_count: int) -> Computation:
         self._inventory.save_borrowed_samples(request.allocation)
@@ -171,6 +182,7 @@ class ClientWorker:
                 progress.dropped_positions,
                 progress.replaced_positions,
                 progress.void_positions,
+                self.chain.link_count,
             )
         )
 

@@ -122,6 +122,13 @@ class ClusterState(msgspec.Struct):
         starts = [(past.first_log_index, past.run_id) for past in self.past_runs]
         return max((start for start in starts if start[0] < start_index), default=(0, b""))[1]
 
+    def find_last_training_runs(self) -> dict[int, bytes]:
+        """Return, by client, the id of the last earlier training run that had it as a member."""
+        runs = sorted(self.past_runs, key=lambda past: past.first_log_index)
+        return {
+            c: past.run_id for past in runs if not past.settings.is_evaluation for c in past.max_sample_counts
+        }
+
     def list_extensible_runs(self) -> list[RunState]:
         """Return the runs with a chain to which later entries may append."""
         return [run for run in (self.run, self.suspended_run) if run and run.link_count]

@@ -362,6 +362,10 @@ class Announcement(Message, tag="Announcement"):
     """The digest of each file of the run's Task code, by its relative name."""
     data_files: dict[str, bytes] | None = None
     """The same for the data files that a client reads to define the Task. None if they are unknown."""
+    has_been_member: bool = False
+    """Whether the ledger has an inventory of the client in this run, so that the client has had records."""
+    last_training_run_id: bytes | None = None
+    """The last earlier training run that had the client as a member, or b"". None from 0.5.0."""
 
     def __post_init__(self) -> None:
         if isinstance(table := self.settings, dict):

@@ -21,7 +21,7 @@ from gpsl.audit.replay.rank_replay import replay_indices
 from gpsl.audit.replay.segments import Segment, Segments
 from gpsl.audit.result import Findings
 from gpsl.client.records import UPLOAD_FILE_PREFIX, SampleRecord
-from gpsl.client.upload_records import UploadRecord
+from gpsl.client.upload_records import UploadRecord, read_progress_records
 from gpsl.errors import GpslError
 
 ROWS_PER_JOB = 250_000
@@ -71,10 +71,16 @@ class EvidenceCheck:
         for segment in self._segments:
             self.samples.check_segment(segment, self._iterate_samples(segment))
 
-    def get_link_count(self, client: int) -> int:
+    def read_link_count(self, client: int, directory: Path) -> int:
         """Return the length of the client's chain as its last records state it."""
         indices = itertools.chain.from_iterable(self._file_indices[client].values())
-        return max((index.last_link_count for index in indices), default=0)
+        counts = [index.last_link_count for index in indices]
+        try:  # Uploads precede their steps, so only these records state the links of stored windows.
+            counts += [report.link_count for report in read_progress_records(directory)]
+        except (OSError, GpslError, msgspec.DecodeError) as error:
+            name = self.history.client_names[client]
+            self.findings.add_missing_evidence(f"cannot read the records of client {name!r}: {error}")
+        return max(counts, default=0)
 
     def has_seeded_orders(self) -> bool:
         """Read all records again. Return whether the seed determines each sample outside a head."""

@@ -274,8 +274,8 @@ class ClientProtocol:
                 self._handle_request(self._worker, message)
         except (GpslError, OSError) as error:
             self._handle_failure(error)
-            if isinstance(message, wire.ChainUpdate | ChainProof):
-                self.leader = None  # The session's later requests need the links that are now missing.
+            if isinstance(message, wire.ChainUpdate | ChainProof | wire.RowsWithdrawn):
+                self.leader = None  # The session's later messages need what is now missing.
 
     def _answer_probe(self, sender: int) -> None:
         """The leader probes too. If that does not arrive, a heartbeat would hide the dead connection."""

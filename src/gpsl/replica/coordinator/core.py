@@ -428,7 +428,10 @@ class Coordinator:
         for line in status.describe_command(state, command, earlier_departures):
             event_logger.warning("%s (ledger entry %d)", line, entry.index)
         if self.leadership.proposer:
-            if run and self.leadership.run_leader and (effects.link or run.is_finished):
+            leader = self.leadership.run_leader
+            if run and leader and leader.membership_feed.has_update(run, command):
+                broadcast_command(self._environment, leader.membership_feed.take_update(run))
+            if run and leader and (effects.link or run.is_finished):
                 broadcast_command(self._environment, local.ChainExtended(run.link_count, run.is_finished))
             self.leadership.proposer.handle_commit()
 

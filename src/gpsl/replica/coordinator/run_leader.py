@@ -21,6 +21,7 @@ from gpsl.replica.coordinator.evaluation import Evaluation, select_checkpoint
 from gpsl.replica.coordinator.membership.admissions import Admissions
 from gpsl.replica.coordinator.membership.deferrals import Deferrals
 from gpsl.replica.coordinator.membership.departures import Membership
+from gpsl.replica.coordinator.membership.gateway_updates import MembershipFeed
 from gpsl.replica.coordinator.membership.sample_reports import SampleReports
 from gpsl.replica.coordinator.membership.session_arbiter import SessionArbiter
 from gpsl.replica.coordinator.membership.sessions import Sessions
@@ -125,6 +126,8 @@ class RunLeader:
         self._validation_reader = ValidationReader(run, store, environment)
         environment.write_links(run.run_id, 0, b"")  # The gateways open the chain, and cannot create it.
         fingerprint = prepared.definition_digest or prepared.fingerprint
+        self.membership_feed = MembershipFeed()
+        assert proposer.committed.run
         broadcast_command(
             environment,
             local.Leadership(
@@ -138,6 +141,8 @@ class RunLeader:
                 task_files=prepared.task_files,
                 data_files=prepared.client_data_files,
                 chain_leaves=run.chain_leaves,
+                membership=self.membership_feed.take_update(proposer.committed.run),
+                last_training_run_ids=proposer.committed.find_last_training_runs(),
             ),
         )
 

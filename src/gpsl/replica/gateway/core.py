@@ -90,6 +90,8 @@ class Gateway:
         self._roster = local.Roster([], departure_timeout_s=300.0)
         self._client_indices: dict[str, int] = {}
         self._leadership: local.Leadership | None = None
+        self._member_clients: set[int] = set()
+        self._withdrawals: dict[int, list[wire.RowsWithdrawn]] = {}
 
     @property
     def heartbeat_interval_s(self) -> float:
@@ -277,12 +279,16 @@ class Gateway:
                 self._traffic = TrafficMeter()
                 self._end_sessions()
                 self._leadership = command
+                self._member_clients, self._withdrawals = set(), {}
+                self._update_membership(command.membership)
                 self._chain.open_run(command.run_id, command.chain_leaves)
                 self._set_link_count(command.link_count)
                 self._packages.set_package(command.settings.package)
                 self._lease.renew_lease()
                 for peer in list(self._peers.values()):
                     self._announce_leadership(peer)
+            case local.MembershipUpdate():
+                self._update_membership(command)
             case local.SettingsChanged() if leadership := self._leadership:
                 leadership.settings = msgspec.structs.replace(leadership.settings, cluster=command.cluster)
                 interval_s = wire.get_heartbeat_interval_s(command.cluster.departure_timeout_s)
@@ -294,6 +300,13 @@ class Gateway:
                 self._leadership = None
             case _ if isinstance(command, StoreCommand) and self._store:
                 self._store.handle_command(command, self._batch_count)
+
+    def _update_membership(self, update: local.MembershipUpdate) -> None:
+        self._member_clients.update(update.member_clients)
+        for client, ranges in update.invalidated_ranges.items():
+            self._withdrawals[client] = list(map(wire.RowsWithdrawn, ranges))
+            if session := self._sessions.get(client):
+                session.channel.send(*self._withdrawals[client])
 
     def _cancel_row_requests(self, peer: Peer) -> None:
         if self._store:
@@ -454,6 +467,8 @@ class Gateway:
                     task_files=leadership.task_files,
                     data_files=leadership.data_files,
                     previous_run_id=leadership.previous_run_id,
+                    has_been_member=peer.client in self._member_clients,
+                    last_training_run_id=leadership.last_training_run_ids.get(peer.client, b""),
                 )
             )
 
@@ -492,7 +507,8 @@ class Gateway:
                 peer.flow.cancel_transfers()
             peer.weights_digest, peer.neighbor_keys, peer.proven_versions = b"", {}, ()
             peer.link_count = max(join.link_count - 1, 0)  # The client compares its last link too.
-            peer.channel.send(*self._chain.take_updates(peer))
+            # A link without the withdrawal of its window would show the client's dropped samples as used.
+            peer.channel.send(*self._withdrawals.get(client, ()), *self._chain.take_updates(peer))
             if join.has_worker:  # The leader's digest may end with a description of its processor.
                 self._report_profile(peer, leadership.task_digest.partition(" ")[0])
             self._emit(

@@ -5,7 +5,13 @@ from datetime import datetime
 import msgspec
 
 from gpsl.consensus.replica_set import ReplicaSet
-from gpsl.ledger.commands import Allocation, ClientActivity, DeclaredPolicy, Revocation
+from gpsl.ledger.commands import (
+    Allocation,
+    ClientActivity,
+    DeclaredPolicy,
+    InvalidatedWindowRange,
+    Revocation,
+)
 from gpsl.ledger.state import ClientEntry
 from gpsl.protocol import client_messages as wire
 from gpsl.protocol.chain_messages import ChainHead
@@ -32,6 +38,15 @@ class Roster(Message):
     """As in `gpsl.protocol.client_messages.Admission`."""
 
 
+class MembershipUpdate(Message):
+    """Committed additions. It precedes the `ChainExtended` of any later commit."""
+
+    member_clients: list[int] = msgspec.field(default_factory=list)
+    """See `Announcement.has_been_member`."""
+    invalidated_ranges: dict[int, list[InvalidatedWindowRange]] = msgspec.field(default_factory=dict)
+    """All ranges of each of these clients."""
+
+
 class Leadership(Message):
     """This replica leads. It ends all earlier sessions, as `Resignation` does."""
 
@@ -45,6 +60,8 @@ class Leadership(Message):
     task_files: dict[str, bytes] = msgspec.field(default_factory=dict)
     chain_leaves: bytes = b""
     data_files: dict[str, bytes] = msgspec.field(default_factory=dict)
+    membership: MembershipUpdate = msgspec.field(default_factory=MembershipUpdate)
+    last_training_run_ids: dict[int, bytes] = msgspec.field(default_factory=dict)
 
 
 class SettingsChanged(Message):
@@ -310,6 +327,7 @@ class FromOperator(Message):
 GatewayCommand = (
     Roster
     | Leadership
+    | MembershipUpdate
     | SettingsChanged
     | Resignation
     | ChainExtended

@@ -1,0 +1,31 @@
+"""Tells the gateways what a client must know of its membership before it gets any link."""
+
+import itertools
+
+from gpsl.ledger import commands
+from gpsl.ledger.run_state import RunState
+from gpsl.replica.messages.gateway_messages import MembershipUpdate
+
+
+class MembershipFeed:
+    """Each `run` is the committed state, which only gains members and invalidated ranges."""
+
+    def __init__(self) -> None:
+        self._member_count = 0
+        self._range_counts: dict[int, int] = {}
+
+    def has_update(self, run: RunState, command: commands.Command) -> bool:
+        is_removal = isinstance(command, commands.DepartClients | commands.DeferClients)
+        return is_removal or len(run.max_sample_counts) > self._member_count
+
+    def take_update(self, run: RunState) -> MembershipUpdate:
+        """Return the additions since the last call."""
+        members = list(itertools.islice(run.max_sample_counts, self._member_count, None))
+        ranges = {
+            client: list(entries)
+            for client, entries in run.invalidated_ranges.items()
+            if len(entries) > self._range_counts.get(client, 0)
+        }
+        self._member_count += len(members)
+        self._range_counts |= {client: len(entries) for client, entries in ranges.items()}
+        return MembershipUpdate(members, ranges)
