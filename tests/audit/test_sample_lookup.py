@@ -213,10 +213,12 @@ def test_state_loss_within_a_run_makes_the_use_unknown(tmp_path, case):
 @pytest.mark.parametrize("case", ["evaluation", "absence", "lost run"])
 def test_only_a_run_with_the_client_needs_its_records(tmp_path, case):
     (first := RecordedRun([32], 8).commit_windows()).write_files(tmp_path)
+    first.cluster.applied_index = 1  # It orders the runs.
     second = RecordedRun([32], 8, previous=first).commit_windows()
     second.state.settings = replace(second.state.settings, is_evaluation=case == "evaluation")
     if case == "absence":
         second.state.max_sample_counts.clear()
+    first.cluster.applied_index = 2
     open_announced_worker(tmp_path, RecordedRun([32], 8, previous=second))
     assert ("use is unknown" in look_up_unused_index(tmp_path)) == (case == "lost run")
 
