@@ -12,4 +12,6 @@ A client that cannot write one accepts no further link in that session.
 
 **Test.** `test_withdrawal_is_durable`, and `test_links_without_their_withdrawal_show_no_use`, which stops the client after each message of a gateway.
 
-**Cost.** One directory sync for each withdrawal in each session, and one message to each gateway for each change of the members. Not measured.
+**Cost.** One directory sync for each withdrawal in each session, twice where the coordinator repeats it, and each commit compares the ranges of the clients that have left. Not measured.
+
+**Failed attempt.** A separate message to the gateways, in place of the coordinator's own sends, changed the schedules of three seeded simulations, which lost their coverage.

@@ -172,9 +172,8 @@ def test_links_without_their_withdrawal_show_no_use(tmp_path, case):
     index = int(np.frombuffer(run.records[1][-1].indices, "<u4")[0])
     run.depart_client(1)
     run.attempt -= 1  # The attempt continues.
-    gateway.handle_command(feed.take_update(run.state))
     run.commit_windows().write_files(tmp_path)
-    gateway.handle_command(local.ChainExtended(run.state.link_count, True))
+    gateway.handle_command(local.ChainExtended(run.state.link_count, True, feed.take_update(run.state)))
     gateway = start_gateway(run, MembershipFeed()) if case == "new leader" else gateway
     directory = run.get_run_directory(tmp_path, 1)
     for message in (channel or connect_client(gateway, join, "clinic-1")).messages:

@@ -428,11 +428,11 @@ class Coordinator:
         for line in status.describe_command(state, command, earlier_departures):
             event_logger.warning("%s (ledger entry %d)", line, entry.index)
         if self.leadership.proposer:
-            leader = self.leadership.run_leader
-            if run and leader and leader.membership_feed.has_update(run, command):
-                broadcast_command(self._environment, leader.membership_feed.take_update(run))
-            if run and leader and (effects.link or run.is_finished):
-                broadcast_command(self._environment, local.ChainExtended(run.link_count, run.is_finished))
+            if run and self.leadership.run_leader and (effects.link or run.is_finished):
+                update = self.leadership.run_leader.membership_feed.take_update(run)
+                broadcast_command(
+                    self._environment, local.ChainExtended(run.link_count, run.is_finished, update)
+                )
             self.leadership.proposer.handle_commit()
 
     def _resign(self) -> None:

@@ -81,6 +81,7 @@ def _open_session(leader: RunLeader, gateway: int, event: local.SessionOpened) -
     has_new_key = leader.sessions.record_masking_key(client, event.masking_key)
     if has_new_key and _has_masks_in_flight(leader, client):
         leader.discard_speculation()
+    leader.changes.send_invalidated_range(client)
     leader.membership.presence.handle_session_opened(client)
     # A client reconnects after each refusal, and so might never finish a slow inventory.
     needs_inventory = leader.opener.inventory and client in leader.opener.inventory.missing_clients

@@ -245,6 +245,7 @@ class Gateway:
                     self._store.fills.release_spans(command.released_offsets)
                 self._emit(local.BarrierPassed(command.barrier_id))
             case local.ChainExtended():
+                self._update_membership(command.membership)
                 self._set_link_count(command.link_count)
                 for peer in self._sessions.values() if command.is_final else ():
                     peer.channel.send(*self._chain.take_updates(peer))
@@ -287,8 +288,6 @@ class Gateway:
                 self._lease.renew_lease()
                 for peer in list(self._peers.values()):
                     self._announce_leadership(peer)
-            case local.MembershipUpdate():
-                self._update_membership(command)
             case local.SettingsChanged() if leadership := self._leadership:
                 leadership.settings = msgspec.structs.replace(leadership.settings, cluster=command.cluster)
                 interval_s = wire.get_heartbeat_interval_s(command.cluster.departure_timeout_s)
@@ -304,9 +303,10 @@ class Gateway:
     def _update_membership(self, update: local.MembershipUpdate) -> None:
         self._member_clients.update(update.member_clients)
         for client, ranges in update.invalidated_ranges.items():
-            self._withdrawals[client] = list(map(wire.RowsWithdrawn, ranges))
-            if session := self._sessions.get(client):
-                session.channel.send(*self._withdrawals[client])
+            self._withdrawals[client] = withdrawals = list(map(wire.RowsWithdrawn, ranges))
+            session = self._sessions.get(client)  # The coordinator may not know of it yet.
+            if session and session.last_withdrawal != withdrawals[-1]:
+                session.channel.send(*withdrawals)
 
     def _cancel_row_requests(self, peer: Peer) -> None:
         if self._store:
@@ -501,6 +501,7 @@ class Gateway:
             self._sessions[client] = peer
             self._traffic.begin_session(client, peer.channel)
             peer.process_id, peer.has_worker = join.process_id, join.has_worker
+            peer.last_withdrawal = None
             peer.window_digests.clear()
             peer.outstanding.clear()
             if peer.flow:
@@ -526,6 +527,8 @@ class Gateway:
 
     def _send_control_request(self, peer: Peer, command: local.SendToClient) -> None:
         peer.allow_reply(command.reply_bytes)
+        if isinstance(command.request, wire.RowsWithdrawn):
+            peer.last_withdrawal = command.request
         if isinstance(request := command.request, wire.ValidationRequest | wire.RowRequest):
             updates = self._chain.take_weights_proof(peer, request.weights_version)
         else:

@@ -60,6 +60,8 @@ class Peer:
     """How many lists it stores. None if it gets no `RevocationUpdate`."""
     last_revocation: Revocation | None = None
     """The last of the ledger's revocations that the peer has."""
+    last_withdrawal: wire.RowsWithdrawn | None = None
+    """The last one that the coordinator has sent in this session."""
     link_count: int = 0
     proven_versions: tuple[int, ...] = ()
     """The weight versions of the session's last inclusion proofs, newest first."""

@@ -38,8 +38,8 @@ class Roster(Message):
     """As in `gpsl.protocol.client_messages.Admission`."""
 
 
-class MembershipUpdate(Message):
-    """Committed additions. It precedes the `ChainExtended` of any later commit."""
+class MembershipUpdate(msgspec.Struct, frozen=True):
+    """The committed additions since the last update."""
 
     member_clients: list[int] = msgspec.field(default_factory=list)
     """See `Announcement.has_been_member`."""
@@ -76,6 +76,7 @@ class ChainExtended(Message):
     link_count: int
     is_final: bool
     """Whether every client gets the links now, instead of with its next request or heartbeat."""
+    membership: MembershipUpdate = msgspec.field(default_factory=MembershipUpdate)
 
 
 class SetAllocations(Message):
@@ -327,7 +328,6 @@ class FromOperator(Message):
 GatewayCommand = (
     Roster
     | Leadership
-    | MembershipUpdate
     | SettingsChanged
     | Resignation
     | ChainExtended

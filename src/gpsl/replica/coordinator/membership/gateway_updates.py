@@ -2,7 +2,6 @@
 
 import itertools
 
-from gpsl.ledger import commands
 from gpsl.ledger.run_state import RunState
 from gpsl.replica.messages.gateway_messages import MembershipUpdate
 
@@ -14,13 +13,10 @@ class MembershipFeed:
         self._member_count = 0
         self._range_counts: dict[int, int] = {}
 
-    def has_update(self, run: RunState, command: commands.Command) -> bool:
-        is_removal = isinstance(command, commands.DepartClients | commands.DeferClients)
-        return is_removal or len(run.max_sample_counts) > self._member_count
-
     def take_update(self, run: RunState) -> MembershipUpdate:
         """Return the additions since the last call."""
-        members = list(itertools.islice(run.max_sample_counts, self._member_count, None))
+        new_count = len(run.max_sample_counts) - self._member_count
+        members = list(itertools.islice(reversed(run.max_sample_counts), new_count))
         ranges = {
             client: list(entries)
             for client, entries in run.invalidated_ranges.items()

@@ -144,6 +144,11 @@ class RowChanges:
             self.propose_change(command)
             self._leader.discard_speculation()
 
+    def send_invalidated_range(self, client: int) -> None:
+        run = self._proposer.committed.run
+        for invalidated_range in run.invalidated_ranges.get(client, ()) if run else ():
+            self._leader.sessions.send_request(client, wire.RowsWithdrawn(invalidated_range))
+
     def _propose_entry(self, command: commands.Command, operator: str, first_window: int) -> None:
         run, pipeline = self._run, self._leader.pipeline
         exponents = run.gradient_exponents
@@ -180,7 +185,10 @@ class RowChanges:
             pipeline.resume_training()
 
     def _notify_clients(self, command: commands.Command) -> None:
-        if isinstance(command, commands.DeferClients):
+        if isinstance(command, commands.DepartClients):
+            for departure in command.departures:
+                self.send_invalidated_range(departure.client)
+        elif isinstance(command, commands.DeferClients):
             for client in command.clients:  # Its next session begins with an offer to return.
                 self._leader.sessions.abort_session(client, lambda: None)
 
