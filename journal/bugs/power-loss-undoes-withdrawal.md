@@ -14,4 +14,4 @@ A client that cannot write one accepts no further link in that session.
 
 **Cost.** One directory sync for each withdrawal in each session, twice where the coordinator repeats it, and each commit compares the ranges of the clients that have left. Not measured.
 
-**Failed attempt.** A separate message to the gateways, in place of the coordinator's own sends, changed the schedules of three seeded simulations, which lost their coverage.
+**Failed attempt.** A separate message to the gateways, in place of the coordinator's own sends, changed the schedule of every seeded simulation. The update now travels with the links.
