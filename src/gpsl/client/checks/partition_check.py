@@ -31,54 +31,73 @@ REPETITION_SCALE = 1e-3
 REPETITION_COUNT = 2
 """Rounding can move a value across a threshold. A difference must repeat with slightly other weights."""
 
+_NoiseContext = contextlib.AbstractContextManager[object]
+
 
 def check_partitions(probe: ProbeModel, weights: memoryview, pair: Any, may_duplicate: bool) -> None:
     """Raise `TaskError` for a difference. With `may_duplicate`, first try a single row as two equal rows."""
-    model, chunk_size = probe.model, probe.model.training.client_chunk_size
-    is_large = count_input_bytes(pair) > MAX_PAIR_BYTES or chunk_size in (1, 2)
-    with _remove_noise(probe, weights, pair) as is_deterministic:
-        if not is_deterministic:
-            model.duplicates_single_row |= may_duplicate and not _accepts_single_row(probe, weights, pair)
-            return
-        if not is_large:
-            with contextlib.suppress(_PassError):  # Training reports it.
-                _Comparison(probe, weights, select_rows(pair, 2, [0, 0, 1, 1, 1]), (2, 3)).check_parts()
-        batch, sizes = (pair, (1, 1)) if is_large else (select_rows(pair, 2, [0, 1, 1]), (1, 2))
-        if may_duplicate and not model.duplicates_single_row:
-            try:
-                return _Comparison(probe, weights, batch, sizes).check_parts()
-            except (TaskError, _PassError):
-                model.duplicates_single_row = True
-        with contextlib.suppress(_PassError):
-            _Comparison(probe, weights, batch, sizes).check_parts()
-
-
-@contextlib.contextmanager
-def _remove_noise(probe: ProbeModel, weights: memoryview, inputs: Any) -> Iterator[bool]:
-    """Yield whether the block's passes draw no random number. They also run without mixed precision."""
-    model, noise = probe.model, ConstantNoise(probe.model.device)
-
-    def run_pass(context: contextlib.AbstractContextManager[object]) -> None:
-        with context:
-            probe.compute_values(weights, inputs, probe.draw_row_gradients(weights, inputs))
-
-    def is_deterministic(context: contextlib.AbstractContextManager[object]) -> bool:
-        with contextlib.suppress(Exception):  # A custom operator may not support a dispatch mode.
-            return not probe.draws_random_numbers(lambda: run_pass(context))
-        return False
-
+    model = probe.model
     with contextlib.ExitStack() as stack:
         stack.callback(setattr, model, "training", model.training)
         model.training = replace(model.training, client_mixed_precision=False)
         for mode in (contextlib.nullcontext(), probe.disable_training_mode()):
             probe.reset_state()
             stack.enter_context(mode)
-            for context in (contextlib.nullcontext(), noise):
-                if is_deterministic(context):
-                    with context:
-                        yield True
-                    return
-    yield False
+            contexts = _list_noise_contexts(probe, weights, pair)
+            for noise in contexts:
+                _compare_partitions(probe, weights, pair, may_duplicate, noise)
+            if any(_preserves_inputs(probe, weights, pair, noise) for noise in contexts):
+                return
+    model.duplicates_single_row |= may_duplicate and not _accepts_single_row(probe, weights, pair)
+
+
+def _compare_partitions(
+    probe: ProbeModel, weights: memoryview, pair: Any, may_duplicate: bool, noise: _NoiseContext
+) -> None:
+    model, chunk_size = probe.model, probe.model.training.client_chunk_size
+    is_large = count_input_bytes(pair) > MAX_PAIR_BYTES or chunk_size in (1, 2)
+    if not is_large:
+        with contextlib.suppress(_PassError):  # Training reports it.
+            _Comparison(probe, weights, select_rows(pair, 2, [0, 0, 1, 1, 1]), (2, 3), noise).check_parts()
+    batch, sizes = (pair, (1, 1)) if is_large else (select_rows(pair, 2, [0, 1, 1]), (1, 2))
+    if may_duplicate and not model.duplicates_single_row:
+        try:
+            return _Comparison(probe, weights, batch, sizes, noise).check_parts()
+        except (TaskError, _PassError):
+            model.duplicates_single_row = True
+    with contextlib.suppress(_PassError):
+        _Comparison(probe, weights, batch, sizes, noise).check_parts()
+
+
+def _list_noise_contexts(probe: ProbeModel, weights: memoryview, inputs: Any) -> list[_NoiseContext]:
+    """Return contexts in which a pass draws no random number."""
+
+    def run_pass(context: _NoiseContext) -> None:
+        with context:
+            row_gradients = probe.draw_row_gradients(weights, inputs)
+        with context:
+            probe.compute_values(weights, inputs, row_gradients)
+
+    def is_deterministic(context: _NoiseContext) -> bool:
+        with contextlib.suppress(Exception):  # A custom operator may not support a dispatch mode.
+            return not probe.draws_random_numbers(lambda: run_pass(context))
+        return False
+
+    if is_deterministic(contextlib.nullcontext()):
+        return [contextlib.nullcontext()]
+    ones, medians = (ConstantNoise(probe.model.device, uses_median) for uses_median in (False, True))
+    contexts: list[_NoiseContext] = [ones] if is_deterministic(ones) else []
+    return [*contexts, medians] if ones.has_zero_median and is_deterministic(medians) else contexts
+
+
+def _preserves_inputs(probe: ProbeModel, weights: memoryview, pair: Any, noise: _NoiseContext) -> bool:
+    """A constant mask may erase every input. Then all rows have equal outputs in any partition."""
+    if not isinstance(noise, ConstantNoise):
+        return True
+    probe.reset_state()
+    with contextlib.suppress(Exception), noise, torch.no_grad():
+        return has_other_outputs(*probe.model.run_pass(weights, pair))
+    return False
 
 
 def _accepts_single_row(probe: ProbeModel, weights: memoryview, pair: Any) -> bool:
@@ -100,15 +119,17 @@ class _PassError(Exception):
 
 
 class _Comparison:
-    def __init__(self, probe: ProbeModel, weights: memoryview, batch: Any, sizes: Sequence[int]) -> None:
-        self._probe, self._weights, self._batch = probe, weights, batch
+    def __init__(
+        self, probe: ProbeModel, weights: memoryview, batch: Any, sizes: Sequence[int], noise: _NoiseContext
+    ) -> None:
+        self._probe, self._weights, self._batch, self._noise = probe, weights, batch, noise
         bounds = list(itertools.accumulate(sizes, initial=0))
         self._rows = list(range(bounds[-1]))
         self._parts = [self._rows[start:end] for start, end in itertools.pairwise(bounds)]
         self._sizes = [parameter.numel() for parameter in probe.model.parameters]
 
     def check_parts(self) -> None:
-        with _convert_pass_errors():
+        with _convert_pass_errors(), self._noise:
             self._probe.reset_state()
             gradients = self._probe.draw_row_gradients(self._weights, self._batch)
         for row_gradients in (gradients, 0 * gradients) if self._sizes else (gradients,):
@@ -151,7 +172,7 @@ class _Comparison:
 
     def _run_rows(self, weights: memoryview, row_gradients: torch.Tensor, rows: list[int]) -> PassValues:
         self._probe.reset_state()
-        with _convert_pass_errors():
+        with _convert_pass_errors(), self._noise:
             inputs = select_rows(self._batch, len(self._rows), rows)
             return self._probe.compute_values(weights, inputs, row_gradients[rows])
 

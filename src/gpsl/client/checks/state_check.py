@@ -7,7 +7,7 @@ import contextlib
 import functools
 import io
 from collections.abc import Callable, Iterator, Sequence
-from typing import Any, NoReturn
+from typing import Any
 
 import numpy as np
 import torch
@@ -15,6 +15,7 @@ from torch.utils._pytree import tree_leaves
 
 from gpsl.client.checks.partition_check import has_other_outputs
 from gpsl.client.checks.probe_model import ProbeModel
+from gpsl.client.checks.write_only_value import Conditions, OperatorTrace, WriteOnlyValue
 from gpsl.client.passes.row_selection import select_rows
 from gpsl.errors import TaskError
 from gpsl.model.splitting.model_part import list_model_parts
@@ -52,7 +53,7 @@ def check_first_pass(probe: ProbeModel, weights: memoryview, later_weights: memo
 
 
 def check_repeated_changes(probe: ProbeModel, weights: memoryview, inputs: Any) -> None:
-    """No pass may read a value that every pass changes, even if it has no effect yet."""
+    """No pass may depend on a value that every pass changes, even if it has no effect yet."""
     probe.reset_state()
     try:
         row_gradients = probe.draw_row_gradients(weights, inputs)
@@ -62,11 +63,17 @@ def check_repeated_changes(probe: ProbeModel, weights: memoryview, inputs: Any) 
         expected = probe.compute_values(weights, inputs, row_gradients)
     except Exception:  # Training reports it.
         return
-    if not (changes := _replace_changing_values(state)):
+    conditions = Conditions()
+    if not (changes := _replace_changing_values(state, conditions)):
         return
-    for change in changes:
-        change.holder.write_value(change.key, change.after)
-    is_read = _has_other_values(lambda: probe.compute_values(weights, inputs, row_gradients), expected)
+
+    def run_pass() -> Sequence[torch.Tensor]:
+        values = probe.compute_values(weights, inputs, row_gradients)
+        if conditions.count:
+            probe.model.check_weights(weights)
+        return values
+
+    is_read = _depends_on_values(state, changes, conditions, run_pass, expected)
     state.undo_changes()
     if is_read:
         paths = sorted({x.path for x in changes if x.after.is_read} or {x.path for x in changes})
@@ -74,6 +81,56 @@ def check_repeated_changes(probe: ProbeModel, weights: memoryview, inputs: Any) 
             f"the client model keeps state in an attribute: each pass changes and reads "
             f"{', '.join(paths[:3])}, {_ADVICE}"
         )
+
+
+def _depends_on_values(
+    state: MutableState,
+    changes: list[Change],
+    conditions: Conditions,
+    run_pass: Callable[[], Sequence[torch.Tensor]],
+    expected: Sequence[torch.Tensor],
+) -> bool:
+    """Run every branch on the values of `changes`. Extend `changes` by what is derived from them."""
+    known_keys = {(x.holder, x.key) for x in (*state.list_changes(), *changes)}
+
+    def replace_values() -> None:
+        state.undo_changes()
+        conditions.count = 0
+        for change in changes:
+            change.holder.write_value(change.key, change.after)
+
+    def replace_derived_values() -> bool:
+        derived = [
+            x
+            for x in state.list_changes()
+            if (x.holder, x.key) not in known_keys
+            and (conditions.count or any(type(leaf) is WriteOnlyValue for leaf in tree_leaves(x.after)))
+        ]
+        if any(not isinstance(x.holder, MappingHolder) or x.before is MISSING for x in derived):
+            raise TypeError("a value that cannot be replaced depends on a changing value")
+        known_keys.update((x.holder, x.key) for x in derived)
+        changes.extend(x._replace(after=WriteOnlyValue(conditions)) for x in derived)
+        return bool(derived)
+
+    with contextlib.suppress(Exception):
+        while True:
+            replace_values()
+            if _has_other_values(run_pass, expected):
+                return True
+            has_derived_values, has_branches = replace_derived_values(), conditions.count > 0
+            traces = []
+            while has_branches:
+                replace_values()
+                with (trace := OperatorTrace()):
+                    values = run_pass()
+                traces.append(trace.calls)
+                if trace.calls != traces[0] or not all(map(has_equal_elements, expected, values)):
+                    return True
+                has_derived_values |= replace_derived_values()
+                has_branches = conditions.select_next_combination()
+            if not has_derived_values:
+                return False
+    return True
 
 
 def _has_other_values(
@@ -85,8 +142,8 @@ def _has_other_values(
         return True
 
 
-def _replace_changing_values(state: MutableState) -> list[Change]:
-    """Return changes that replace each iterator and each changed value by a `_WriteOnlyValue`."""
+def _replace_changing_values(state: MutableState, conditions: Conditions) -> list[Change]:
+    """Return changes that replace each iterator and each changed value by a `WriteOnlyValue`."""
     keys, owner_ids = set(), set()
     for change in state.list_changes():
         if not isinstance(holder := change.holder, MappingHolder):
@@ -96,7 +153,7 @@ def _replace_changing_values(state: MutableState) -> list[Change]:
         elif change.after is not MISSING and not _is_equal(change.before, change.after):
             keys.add((holder, change.key))
     return [
-        Change(holder, key, value, _WriteOnlyValue())
+        Change(holder, key, value, WriteOnlyValue(conditions))
         for holder in state.holders
         for key, value in (holder.content.items() if isinstance(holder, MappingHolder) else ())
         if (holder, key) in keys
@@ -117,27 +174,3 @@ def _is_equal_leaf(first: Any, second: Any) -> bool:
     if isinstance(first, np.ndarray) or (isinstance(first, torch.Tensor) and first.layout is torch.strided):
         return has_equal_elements(first, second)
     return not isinstance(first, int | float | np.number) or repr(first) == repr(second)
-
-
-class _WriteOnlyValue:
-    """Accepts the updates of a counter, an average or a log. Any other use raises."""
-
-    is_read = False
-
-    def _update(self, *_: object, **__: object) -> "_WriteOnlyValue":
-        return self
-
-    def _ignore(self, *_: object) -> None:
-        pass
-
-    def _refuse(self, *_: object) -> NoReturn:
-        self.is_read = True
-        raise TypeError("the value is read")
-
-    __add__ = __sub__ = __mul__ = __rmul__ = __truediv__ = __getitem__ = add_ = lerp_ = mul_ = _update
-    __setitem__ = add = append = extend = _ignore
-    __bool__ = __eq__ = __ne__ = __lt__ = __le__ = __gt__ = __ge__ = __mod__ = _refuse
-    __contains__ = __iter__ = __len__ = __next__ = _refuse
-
-    def __hash__(self) -> int:
-        self._refuse()

@@ -1,0 +1,99 @@
+"""Tests whether a counter, an average or a log affects a pass, by replacing it with an unknown value."""
+
+from typing import Any, NoReturn
+
+import torch
+from torch._ops import OpOverload
+from torch.utils._python_dispatch import TorchDispatchMode
+from torch.utils._pytree import tree_leaves
+
+MAX_CONDITION_COUNT = 5
+"""In one pass. Each combination of their outcomes takes a pass."""
+
+
+class Conditions:
+    """The outcomes of one pass's conditions on unknown values. Successive passes take every combination."""
+
+    def __init__(self) -> None:
+        self._outcomes: list[bool] = []
+        self.count = 0
+
+    def take_outcome(self) -> bool:
+        self.count += 1
+        if self.count > MAX_CONDITION_COUNT:
+            raise TypeError(f"the pass has more than {MAX_CONDITION_COUNT} conditions on changing values")
+        if self.count > len(self._outcomes):
+            self._outcomes.append(False)
+        return self._outcomes[self.count - 1]
+
+    def select_next_combination(self) -> bool:
+        """Return False after the last one."""
+        self.count = 0
+        while self._outcomes:
+            if not self._outcomes.pop():
+                self._outcomes.append(True)
+                return True
+        return False
+
+
+class WriteOnlyValue:
+    """Accepts updates, formatting and conditions. Arithmetic yields this object, and any other use raises."""
+
+    def __init__(self, conditions: Conditions) -> None:
+        self._conditions, self.is_read = conditions, False
+
+    def _update(self, *_: object, **__: object) -> Any:
+        return self
+
+    def _compare(self, *_: object) -> Any:
+        self.is_read = True
+        return self
+
+    def _ignore(self, *_: object) -> None:
+        pass
+
+    def _refuse(self, *_: object) -> NoReturn:
+        self.is_read = True
+        raise TypeError("the value is read")
+
+    __add__ = __sub__ = __mul__ = __truediv__ = __floordiv__ = __mod__ = __pow__ = _update
+    __radd__ = __rsub__ = __rmul__ = __rtruediv__ = __rpow__ = __neg__ = __abs__ = __round__ = _update
+    __getitem__ = add_ = copy_ = detach = item = lerp_ = mul_ = sub_ = _update
+    __setitem__ = __delitem__ = add = append = clear = extend = _ignore
+    __eq__ = __ne__ = __lt__ = __le__ = __gt__ = __ge__ = _compare
+    __contains__ = __iter__ = __len__ = __next__ = _refuse
+
+    def __bool__(self) -> bool:
+        self.is_read = True
+        return self._conditions.take_outcome()
+
+    def __hash__(self) -> int:
+        self._refuse()
+
+    def __format__(self, _: str) -> str:
+        return repr(self)
+
+    def __repr__(self) -> str:
+        return "<model check>"
+
+
+class OperatorTrace(TorchDispatchMode):
+    """Records the operators and their numbers, except those that compute one statistic for a log.
+
+    A branch such as a clamp may change no value of the checked samples.
+    """
+
+    def __init__(self) -> None:
+        super().__init__()  # type: ignore[no-untyped-call]
+        self.calls: list[object] = []
+
+    def __torch_dispatch__(
+        self, func: OpOverload, types: Any, args: tuple[Any, ...] = (), kwargs: dict[str, Any] | None = None
+    ) -> Any:
+        result = func(*args, **(kwargs or {}))
+        tensors = [x for x in tree_leaves(result) if isinstance(x, torch.Tensor)]
+        if func is not torch.ops.aten.detach.default and any(
+            x.ndim or x.dtype is torch.bool for x in tensors
+        ):
+            self.calls.append((func, [x for x in tree_leaves((args, kwargs)) if isinstance(x, int | float)]))
+        return result
