@@ -6,10 +6,11 @@ Case `b4_unread_average_is_refused`, found by an independent test of the client 
 
 **Cause.** The object that replaces a changing value lacked several operators, and every condition on it counted as a read.
 
-**Fix.** `WriteOnlyValue` accepts arithmetic and formatting. For conditions, the check runs every combination of outcomes. Each must give exactly the same outputs and gradient with the same operators, apart from those that compute a scalar.
+**Fix.** `WriteOnlyValue` accepts arithmetic and formatting. For conditions, the check runs every combination of outcomes. Each must give exactly the same outputs and gradient with the same random draws and operators, apart from those that compute a scalar.
 A value that a branch sets, or that is derived from a replaced value, is replaced too.
 
 **Limit.** More than five conditions in a pass, `len(log)` and `int(n)` still count as reads. The check runs a logging branch, which prints `<model check>` for the value.
+A branch that only changes a Python number, such as a probability, escapes if that has no effect on the checked pass.
 
 **Test.** tests/client/test_model_check_precision.py.
 

@@ -78,6 +78,7 @@ class ProbeModel:
         model, generator = self.model, np.random.default_rng(seed)
         model.codec.load_weights(weights)
         stored_ids = set(map(id, model.module.state_dict(keep_vars=True).values()))
+        padding_rows = _find_padding_rows(model.module)
         for parameter in model.parameters if is_frozen_kept else model.module.parameters():
             if id(parameter) not in stored_ids:
                 continue
@@ -85,6 +86,8 @@ class ProbeModel:
                 floor = math.sqrt(len(values) / values.numel()) if values.ndim > 1 else MIN_VECTOR_MAGNITUDE
                 magnitude = max(values.float().square().mean().sqrt().item(), floor)
                 noise = _draw_normal(generator, values.shape).to(values)
+                if id(parameter) in padding_rows:
+                    noise[padding_rows[id(parameter)]] = 0
                 values += scale * magnitude * torch.where(values == 0, noise, noise.abs() * values.sign())
         return memoryview(model.codec.encode_weights())
 
@@ -112,6 +115,21 @@ class ProbeModel:
         states = sample_generators(model.device), model.generators.encode_states()
         run_pass()
         return states != (sample_generators(model.device), model.generators.encode_states())
+
+
+def _find_padding_rows(module: torch.nn.Module) -> dict[int, torch.Tensor]:
+    """Return the indices of the rows that training leaves at 0, by the `id` of each embedding table."""
+    rows = {}
+    for layer in module.modules():
+        table: Any = layer._parameters.get("weight")
+        if not isinstance(layer, torch.nn.Embedding | torch.nn.EmbeddingBag):
+            continue
+        if type(table) is torch.nn.Parameter and table.ndim == 2 and _is_dense_float(table):
+            if not table.requires_grad:
+                rows[id(table)] = (table.data == 0).all(dim=1).nonzero().flatten()
+            elif layer.padding_idx is not None:
+                rows[id(table)] = torch.tensor([layer.padding_idx])
+    return rows
 
 
 def _draw_normal(generator: np.random.Generator, shape: torch.Size) -> torch.Tensor:

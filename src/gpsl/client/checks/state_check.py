@@ -18,6 +18,7 @@ from gpsl.client.checks.probe_model import ProbeModel
 from gpsl.client.checks.write_only_value import Conditions, OperatorTrace, WriteOnlyValue
 from gpsl.client.passes.row_selection import select_rows
 from gpsl.errors import TaskError
+from gpsl.model.randomness import sample_generators
 from gpsl.model.splitting.model_part import list_model_parts
 from gpsl.model.state.mutable_state import MISSING, Change, MappingHolder, MutableState, has_equal_elements
 from gpsl.model.task import Task
@@ -123,8 +124,8 @@ def _depends_on_values(
                 replace_values()
                 with (trace := OperatorTrace()):
                     values = run_pass()
-                traces.append(trace.calls)
-                if trace.calls != traces[0] or not all(map(has_equal_elements, expected, values)):
+                traces.append((trace.calls, sample_generators(torch.device("cpu"))))
+                if traces[-1] != traces[0] or not all(map(has_equal_elements, expected, values)):
                     return True
                 has_derived_values |= replace_derived_values()
                 has_branches = conditions.select_next_combination()

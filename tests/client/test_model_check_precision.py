@@ -1,0 +1,165 @@
+"""The checks' constant noise, perturbed weights and unknown values neither hide a fault nor invent one."""
+
+import random
+import time
+
+import pytest
+import torch
+from torch import nn
+
+from gpsl.errors import TaskError
+from tests.client import test_client_engine as models
+from tests.client.test_client_engine import INPUTS, Layer
+from tests.client.test_model_values import MIXING_MODELS, build_layer, normalize_squeezed_rows
+from tests.training.tasks import FEATURES
+
+start_engine = models.start_engine
+
+MASKS = {
+    "bernoulli": lambda x: torch.bernoulli(torch.full_like(x, 0.15)).bool(),
+    "in_place": lambda x: torch.empty_like(x).bernoulli_(0.15).bool(),
+    "most_values": lambda x: torch.rand_like(x) < 0.75,
+}
+
+
+def build_masking_layer(prepare, draw_mask):
+    def mask_inputs(layer, inputs):
+        values = prepare(layer, inputs)
+        return values.masked_fill(draw_mask(values), 0) if layer.training else values
+
+    return nn.Sequential(Layer(mask_inputs), nn.Dropout(0.3))
+
+
+@pytest.mark.parametrize("name", MASKS)
+def test_input_mask_does_not_hide_a_squeeze(start_engine, name):
+    engine, _ = start_engine(lambda: build_masking_layer(normalize_squeezed_rows, MASKS[name]))
+    first, second = (engine.run_validation(engine._initial_weights, INPUTS[:count]) for count in (1, 2))
+    assert first == second[: len(first)]
+
+
+@pytest.mark.parametrize("name", MASKS)
+def test_input_mask_does_not_hide_the_row_count(start_engine, name):
+    with pytest.raises(TaskError, match="depends on the other samples"):
+        start_engine(lambda: build_masking_layer(MIXING_MODELS["row_count"]().prepare, MASKS[name]))
+
+
+def test_mask_of_one_branch_does_not_hide_the_row_count(start_engine):
+    def add_masked_branch(_, inputs):
+        return inputs + (inputs / len(inputs)).masked_fill(MASKS["bernoulli"](inputs), 0)
+
+    with pytest.raises(TaskError, match="depends on the other samples"):
+        start_engine(lambda: Layer(add_masked_branch))
+
+
+@pytest.mark.parametrize(
+    ("draw_noise", "is_acceptable"),
+    [
+        (lambda x: x.normal_(std=0.01), lambda x: x.abs().max() < 0.04),
+        (lambda x: x.uniform_(-0.1, 0.1), lambda x: x.max() < 0.1),
+        (torch.rand_like, lambda x: x.min() < 0.15),
+    ],
+    ids=["normal", "uniform", "any_masked"],
+)
+def test_rejection_sampling_terminates(start_engine, draw_noise, is_acceptable):
+    def add_noise(_, inputs):
+        for _ in range(2000):
+            if is_acceptable(noise := draw_noise(torch.empty_like(inputs))):
+                return inputs + noise
+        pytest.fail("the loop accepts no draw")
+
+    start_engine(lambda: Layer(add_noise))
+
+
+def build_embedding_layer(**options):
+    def embed_trimmed_rows(layer, inputs):
+        lengths = (inputs > 0).sum(1, keepdim=True)
+        tokens = (torch.arange(FEATURES) < lengths).long()[:, : lengths.max()]
+        return layer.embedding(tokens).sum(1)
+
+    table = torch.arange(2.0).outer(torch.ones(FEATURES))
+    return build_layer(embed_trimmed_rows, embedding=nn.Embedding.from_pretrained(table, **options))
+
+
+@pytest.mark.parametrize("options", [{"freeze": False, "padding_idx": 0}, {"freeze": True}])
+def test_padding_row_that_stays_zero_is_accepted(start_engine, options):
+    start_engine(lambda: build_embedding_layer(**options))
+
+
+def test_padding_row_that_trains_is_refused(start_engine):
+    with pytest.raises(TaskError, match="depends on the other samples"):
+        start_engine(lambda: build_embedding_layer(freeze=False))
+
+
+def update_average(layer, inputs):
+    layer.value = 0.1 * inputs.mean().item() + 0.9 * layer.value
+
+
+def update_tensor_average(layer, inputs):
+    layer.value += 0.1 * (inputs.mean() - layer.value)
+
+
+def trim_log(layer, _):
+    layer.log.append(0)
+    del layer.log[:-100]
+
+
+def update_maximum(layer, _):
+    layer.value = max(layer.value, time.perf_counter())
+
+
+def print_progress(layer, inputs):
+    layer.epoch = layer.call_count // 1000
+    if layer.call_count % 1000 == 0:
+        print(f"{layer.call_count:5d} passes in epoch {layer.epoch}: {inputs.mean().item():.3f}")
+
+
+def scale_in_interval(layer, inputs):
+    return 2 * inputs if layer.call_count > 1000 and not layer.call_count > 2000 else inputs
+
+
+def clamp_later(layer, inputs):
+    return inputs.clamp(max=1e6 if layer.call_count < 1000 else 1e3)
+
+
+def drop_later(layer, inputs):
+    return 0 * inputs if layer.call_count > 1000 and random.random() < 1e-3 else inputs
+
+
+def switch_mode_later(layer, inputs):
+    outputs = inputs if layer.mode == "warm-up" else 2 * inputs
+    if layer.call_count == 1000:
+        layer.mode = "training"
+    return outputs
+
+
+def store_condition(layer, inputs):
+    outputs = 2 * inputs if layer.epoch else inputs
+    layer.epoch = layer.call_count // 1000
+    return outputs
+
+
+def change_buffer_later(layer, _):
+    if layer.call_count == 1000:
+        layer.offset.add_(1)
+
+
+def build_monitored_layer(prepare):
+    layer = build_layer(prepare, value=0.0, log=[], epoch=0, mode="warm-up")
+    layer.register_buffer("offset", torch.zeros(()))
+    return layer
+
+
+@pytest.mark.parametrize(
+    "prepare", [update_average, update_tensor_average, trim_log, update_maximum, print_progress]
+)
+def test_state_without_an_effect_is_accepted(start_engine, prepare):
+    start_engine(lambda: build_monitored_layer(prepare))
+
+
+@pytest.mark.parametrize(
+    "prepare",
+    [scale_in_interval, clamp_later, drop_later, switch_mode_later, store_condition, change_buffer_later],
+)
+def test_counter_with_a_later_effect_is_refused(start_engine, prepare):
+    with pytest.raises(TaskError, match=r"keeps state in .*(call_count|epoch)"):
+        start_engine(lambda: build_monitored_layer(prepare))
