@@ -1,8 +1,11 @@
 """An epoch uses each sample at most once if its parts move, or if the client loses its state."""
 
+import errno
+import itertools
 import random
 import shutil
 
+import numpy as np
 import pytest
 import torch
 from msgspec.structs import replace
@@ -10,6 +13,7 @@ from torch.utils.data import ConcatDataset, Subset
 
 from gpsl import split_dataset
 from gpsl.client.datasets import order_proofs
+from gpsl.client.datasets.row_reader import RowReader
 from gpsl.client.datasets.sample_list import SampleListChangedError
 from gpsl.errors import DataError
 from tests.client.test_sample_identity import (
@@ -63,6 +67,29 @@ def test_positions_keep_their_samples_when_parts_are_reordered_inserted_or_remov
     else:  # A new part with the ids of a removed one replaces its images.
         assert all(new == old for old, new in zip(expected, actual, strict=True) if old // 100 in parts)
         assert len({*actual} - {None}) == len(actual) - actual.count(None)
+
+
+@pytest.mark.parametrize("parts", [[0, 2, 1], [0, 4, 1, 2]])
+def test_moved_parts_are_recognized_although_each_has_a_private_generator(tmp_path, parts):
+    class RandomBrightness(Augmented):
+        def __init__(self, part):
+            super().__init__(build_part(part, True), 0)
+            self.generator, self.sample_ids = np.random.default_rng(), self.subset.sample_ids
+
+        def __getitem__(self, index):
+            inputs, label = self.subset[index]
+            return inputs * self.generator.uniform(0.9, 1.1), label
+
+    def start_augmented_worker(parts):
+        return start_worker(
+            tmp_path,
+            load_dataset=lambda _: ConcatDataset(map(RandomBrightness, parts)),
+            load_validation_dataset=lambda _: None,
+        )
+
+    allocation = open_epoch(worker := start_augmented_worker([0, 1, 2]), 0)
+    expected = read_numbers(worker, allocation, range(64))
+    assert read_numbers(start_augmented_worker(parts), allocation, range(64)) == expected
 
 
 def test_removed_part_is_missing_although_the_next_one_has_its_ids(tmp_path):
@@ -121,10 +148,52 @@ def test_client_without_its_state_refuses_any_exchange_of_two_rows(tmp_path, mon
         request_rows(start_table_worker(tmp_path, numbers, **options), allocation, range(30, 60))
     )
     assert len(set(used)) == 60
-    first, second = used[0], min(set(numbers) - set(used))  # The new use log lacks the first one.
+    first, second = used[0], min(set(numbers) - set(used))
+    position = worker._epochs.build_order(allocation).tolist().index(second)
     numbers[first], numbers[second] = second, first
+    with pytest.raises(SampleListChangedError):  # The rebuilt use log has the first one.
+        request_rows(start_table_worker(tmp_path, numbers, **options), allocation, [position])
+    delete_state(tmp_path)
     with pytest.raises(SampleListChangedError):
         request_rows(start_table_worker(tmp_path, numbers, **options), allocation, [60])
+
+
+@pytest.mark.parametrize("offset", [1, float("nan")])
+def test_changed_sample_is_accepted_after_the_use_log_was_rebuilt(tmp_path, offset):
+    samples = [NumberedSamples(range(ROW_COUNT))[row] for row in range(ROW_COUNT)]
+    methods = {"load_dataset": lambda _: samples, "load_validation_dataset": lambda _: None}
+    allocation = open_epoch(worker := start_worker(tmp_path, **methods), 0)
+    expected = read_numbers(worker, allocation, range(ROW_COUNT))
+    delete_state(tmp_path)
+    request_rows(start_worker(tmp_path, **methods), allocation, [0])
+    inputs, label = samples[expected[50]]
+    samples[label] = inputs + offset, label
+    expected[50] = label if offset == 1 else None
+    assert read_numbers(start_worker(tmp_path, **methods), allocation, range(ROW_COUNT)) == expected
+
+
+def test_transient_read_errors_neither_abort_nor_change_a_pass_over_all_rows(tmp_path, monkeypatch):
+    monkeypatch.setattr(order_proofs, "MAX_DURATION_S", float("inf"))
+    monkeypatch.setattr(order_proofs, "TIMEOUT_FRACTION", float("inf"))
+
+    def load_rows(reader, rows, *keys):
+        if keys in {("order proof",), ("fingerprint",)} and len(rows) > 1 and next(failures):
+            raise OSError(errno.ETIMEDOUT, "Connection timed out")
+        return original_load_rows(reader, rows, *keys)
+
+    numbers, original_load_rows = list(range(ROW_COUNT)), RowReader.load_rows
+    expected = open_epoch(start_table_worker(tmp_path, numbers), 0).content_probes
+    delete_state(tmp_path)
+    monkeypatch.setattr(RowReader, "load_rows", load_rows)
+    failures = itertools.cycle([True, True, False])
+    allocation = open_epoch(start_table_worker(tmp_path, numbers), 0)
+    assert allocation.content_probes == expected
+    delete_state(tmp_path)
+    assert len(get_numbers(request_rows(start_table_worker(tmp_path, numbers), allocation, [0]))) == 1
+    delete_state(tmp_path)
+    failures = itertools.repeat(True)
+    with pytest.raises(DataError, match="cannot load samples"):
+        open_epoch(start_table_worker(tmp_path, numbers), 0)
 
 
 def test_lost_use_log_is_not_taken_for_an_empty_one(tmp_path):

@@ -12,7 +12,7 @@ from typing import Any
 
 from torch.utils.data import ConcatDataset, Subset
 
-from gpsl.client.datasets.row_reader import RowReader
+from gpsl.client.datasets.row_reader import PART_PROBE_KEY, RowReader
 from gpsl.client.datasets.sample_search import compute_input_digests
 from gpsl.model.task import find_sample_ids
 
@@ -54,7 +54,8 @@ def find_dataset_parts(dataset: Any, ids: Sequence[str] | None) -> DatasetParts 
 
 
 def probe_parts(reader: RowReader, probed_rows: dict[str, dict[str, int]]) -> PartProbes:
-    digests = compute_input_digests(reader, [row for rows in probed_rows.values() for row in rows.values()])
+    all_rows = [row for rows in probed_rows.values() for row in rows.values()]
+    digests = compute_input_digests(reader, all_rows, PART_PROBE_KEY)
     return {
         prefix: {name: digests[row] for name, row in rows.items() if row in digests}
         for prefix, rows in probed_rows.items()
@@ -104,7 +105,9 @@ def _match_contents(
         indices, expected = current.indices.get(prefix, {}), probes[former_prefix]
         rows = {indices[name]: digest for name, digest in expected.items() if name in indices}
         unread_rows = [row for row in rows if row not in digests]
-        digests.update(dict.fromkeys(unread_rows) | compute_input_digests(reader, unread_rows))
+        digests.update(
+            dict.fromkeys(unread_rows) | compute_input_digests(reader, unread_rows, PART_PROBE_KEY)
+        )
         results = [digests[row] == digest for row, digest in rows.items() if digests[row]]
         return sum(results) / max(len(results), 1)
 

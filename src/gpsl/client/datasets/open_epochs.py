@@ -356,6 +356,7 @@ class OpenEpochs:
             use_log.check_dataset(data.loader, samples)
             if use_log.is_empty:  # A continued run has used the head under an earlier allocation.
                 use_log.add_samples(data.loader, samples, order[: allocation.head_count].tolist())
+            self.orders.rebuild_use_log(data.loaded_dataset, samples, allocation, use_log)
         if (listing := data.split_listings.get(allocation.digest)) and samples.ids is None:
             self.splits.record_reload(listing)
         data.split_listings.clear()

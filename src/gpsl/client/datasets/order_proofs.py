@@ -32,7 +32,7 @@ _PROOF = struct.Struct("<I2s8s")
 class OrderRecord(msgspec.Struct, frozen=True, array_like=True):
     format_version: Literal[1]
     has_complete_use_log: bool
-    """Whether this state directory has taken the inventory, and so has logged the uses from the first on."""
+    """Whether this state directory has taken the inventory, or has rebuilt the use log after a proof."""
     parts: PartProbes
 
 

@@ -20,6 +20,8 @@ from gpsl.sampling.draws import Array
 PROBE_TIMEOUT_FRACTION = 0.01
 """Of `departure_timeout_s`. A client sends no heartbeat while it loads samples to check its data."""
 MIN_BASE_TIMEOUT_S = 60.0
+PART_PROBE_KEY = "part probe"
+"""A load with this key ignores the paths of private generators, which contain the index of their part."""
 
 
 class RowReader:
@@ -84,9 +86,10 @@ class RowReader:
 
     def _seed_generators(self, keys: tuple[int | str, ...]) -> None:
         shares_seed = keys == ("probe",)  # The ledgers of stored runs hold content probes.
+        seed = self._generators.seed_all_equally if keys == (PART_PROBE_KEY,) else self._generators.seed_all
         keys = (self.engine.training.seed, "dataset", *keys)
         seed_generators(self.engine.device, *keys, shares_seed=shares_seed)
-        self._generators.seed_all(*keys)
+        seed(*keys)
 
     def _load_batch(self, rows: Array) -> Any:
         dataset = self.dataset

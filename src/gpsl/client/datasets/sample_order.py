@@ -18,7 +18,7 @@ from gpsl.client.datasets.order_proofs import (
 )
 from gpsl.client.datasets.sample_list import SampleList, SampleListChangedError
 from gpsl.client.datasets.sample_loader import SampleLoader
-from gpsl.client.datasets.use_log import USE_LOGS_DIRECTORY_NAME, get_log_name
+from gpsl.client.datasets.use_log import USE_LOGS_DIRECTORY_NAME, UseLog, get_log_name
 from gpsl.client.state_file import StateFile
 from gpsl.errors import DataError
 from gpsl.ledger.commands import Allocation
@@ -55,9 +55,8 @@ class SampleOrders:
                 dataset.loader, samples, indices[:count], self._salt, is_timed
             ).encode_proof()
         allocation = replace(allocation, content_probes=probes)
-        if dataset.needs_use_log:  # A missing log is then a lost one.
-            self._logs_directory.mkdir(parents=True, exist_ok=True)
-            (self._logs_directory / _get_record_name(allocation)).touch()
+        if dataset.needs_use_log:
+            self._create_log_file(allocation)
         self._write_record(dataset, samples, allocation, True)
         return probes
 
@@ -103,6 +102,21 @@ class SampleOrders:
         elif needs_proof:
             self._get_file(allocation).write_value(replace(record, has_complete_use_log=False))
 
+    def rebuild_use_log(
+        self, dataset: LoadedDataset, samples: SampleList, allocation: Allocation, use_log: UseLog
+    ) -> None:
+        """If `check_order` needed the proof, log the proved samples as used.
+
+        A later process then detects their moves without the proof, which any changed input would fail.
+        """
+        record = self._get_file(allocation).read_value()
+        if record and not record.has_complete_use_log:
+            if proof := decode_proof(allocation):
+                indices = shuffle_indices(samples.sample_count)[: proof.hashed_count]
+                use_log.add_missing_samples(dataset.loader, samples, indices.tolist())
+            self._create_log_file(allocation)
+            self._get_file(allocation).write_value(replace(record, has_complete_use_log=True))
+
     def has_same_inputs(self, dataset: LoadedDataset, samples: SampleList, allocation: Allocation) -> bool:
         """Compare the proof of `allocation`, or all of its content probes if that is impossible."""
         proof, indices = decode_proof(allocation), _select_proved_indices(dataset, samples)
@@ -113,6 +127,11 @@ class SampleOrders:
         return not count_changed_probes(
             allocation.content_probes, probe_content(dataset.loader, samples).values
         )[0]
+
+    def _create_log_file(self, allocation: Allocation) -> None:
+        """A missing log is then a lost one."""
+        self._logs_directory.mkdir(parents=True, exist_ok=True)
+        (self._logs_directory / _get_record_name(allocation)).touch()
 
     def _write_record(
         self, dataset: LoadedDataset, samples: SampleList, allocation: Allocation, has_complete_use_log: bool

@@ -3,13 +3,14 @@
 A fingerprint hashes a sample's input and label, loaded from a fixed random state. It never leaves the client.
 """
 
+import functools
 import hashlib
 import itertools
 import math
 import random
 import time
-from collections.abc import Iterable, Iterator, Mapping, Sequence
-from typing import Any
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from typing import Any, TypeVar
 
 import msgspec
 import numpy as np
@@ -19,6 +20,7 @@ from torch.utils._pytree import tree_leaves
 from gpsl.client.datasets.row_reader import RowReader
 from gpsl.client.datasets.sample_loader import raise_if_host_error
 from gpsl.client.passes.inputs import iterate_tensors
+from gpsl.errors import DataError
 from gpsl.model.tensors import encode_tensor
 from gpsl.sampling.draws import Array
 
@@ -27,6 +29,10 @@ MIN_ROWS_BEFORE_TIMEOUT = 20
 SIGNATURE_GROUP_ROWS = 6
 COMPARED_BATCH_ROWS = 3
 HASH_BYTES = 8
+MIN_LOAD_ATTEMPTS = 3
+MAX_LOAD_ATTEMPTS = 32
+
+T = TypeVar("T")
 
 
 class Signature(msgspec.Struct, frozen=True, array_like=True):
@@ -43,13 +49,17 @@ def compute_signature(reader: RowReader) -> Signature:
 
 
 def compute_fingerprints(
-    reader: RowReader, rows: Sequence[int], timeout_s: float = math.inf, reports_load: bool = True
+    reader: RowReader,
+    rows: Sequence[int],
+    timeout_s: float = math.inf,
+    reports_load: bool = True,
+    key: str = "fingerprint",
 ) -> dict[int, bytes]:
     """Return the fingerprint of each readable one of `rows` that is reached within `timeout_s`.
 
-    With `reports_load`, `reader.on_load` receives the durations.
+    With `reports_load`, `reader.on_load` receives the durations. `key` determines the random state.
     """
-    return dict(_iterate_fingerprints(reader, rows, timeout_s, reports_load))
+    return dict(_iterate_fingerprints(reader, rows, timeout_s, reports_load, key))
 
 
 def compute_batch_fingerprints(
@@ -88,9 +98,11 @@ def has_other_samples(former: Mapping[int, bytes], current: Mapping[int, bytes])
     )
 
 
-def compute_input_digests(reader: RowReader, rows: Sequence[int]) -> dict[int, bytes]:
+def compute_input_digests(
+    reader: RowReader, rows: Sequence[int], key: str = "fingerprint"
+) -> dict[int, bytes]:
     """Like `compute_fingerprints`, but without the labels, which a client may correct."""
-    return {row: value[:HASH_BYTES] for row, value in compute_fingerprints(reader, rows).items()}
+    return {row: value[:HASH_BYTES] for row, value in compute_fingerprints(reader, rows, key=key).items()}
 
 
 def hash_row_inputs(
@@ -103,9 +115,24 @@ def hash_row_inputs(
     digest, count, deadline = hashlib.sha256(), 0, time.monotonic() + timeout_s
     while count < len(rows) and (not count or time.monotonic() <= deadline):
         batch = rows[count : count + min(count + 1, max_batch_rows)]
-        digest.update(_hash_batch_inputs(reader, batch))
+        digest.update(retry_load(reader, functools.partial(_hash_batch_inputs, reader, batch)))
         count += len(batch)
     return count, digest.digest()
+
+
+def retry_load(reader: RowReader, load: Callable[[], T]) -> T:
+    """Repeat `load` after a `DataError`, so that a transient error does not restart a pass over all rows.
+
+    After `MIN_LOAD_ATTEMPTS`, the attempts end at `reader.probe_timeout_s`.
+    """
+    deadline = time.monotonic() + reader.probe_timeout_s
+    for attempt in range(1, MAX_LOAD_ATTEMPTS):
+        try:
+            return load()
+        except DataError:
+            if attempt >= MIN_LOAD_ATTEMPTS and time.monotonic() > deadline:
+                raise
+    return load()
 
 
 def _hash_batch_inputs(reader: RowReader, rows: Array) -> bytes:
@@ -174,7 +201,11 @@ def _select_compared_bytes(fingerprints: Mapping[int, bytes]) -> slice:
 
 
 def _iterate_fingerprints(
-    reader: RowReader, rows: Sequence[int], timeout_s: float, reports_load: bool = True
+    reader: RowReader,
+    rows: Sequence[int],
+    timeout_s: float,
+    reports_load: bool = True,
+    key: str = "fingerprint",
 ) -> Iterator[tuple[int, bytes]]:
     deadline = time.monotonic() + timeout_s
     rows = [row for row in rows if row < reader.row_count]
@@ -184,7 +215,7 @@ def _iterate_fingerprints(
                 return
             started_at = time.monotonic()
             try:
-                fingerprint = b"".join(map(hash_values, reader.load_rows(np.array([row]), "fingerprint")))
+                fingerprint = b"".join(map(hash_values, reader.load_rows(np.array([row]), key)))
             except Exception as error:  # Training or validation reports the sample.
                 raise_if_host_error(error)
             else:

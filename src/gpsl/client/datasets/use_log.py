@@ -8,10 +8,12 @@ N uses without a repetition omit none of N samples, so no pass over the whole da
 Format 1 is a sequence of `gpsl.storage.records` of equal size, whose payload is `_ENTRY`.
 """
 
+import functools
 import hashlib
 import logging
 import os
 import struct
+import time
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from pathlib import Path
@@ -29,6 +31,7 @@ from gpsl.client.datasets.sample_search import (
     compute_fingerprints,
     draw_rows,
     list_changed_inputs,
+    retry_load,
 )
 from gpsl.errors import DataError
 from gpsl.ledger.commands import Allocation
@@ -126,6 +129,23 @@ class UseLog:
             self._refused_indices = indices
             raise
 
+    def add_missing_samples(self, loader: SampleLoader, samples: SampleList, indices: Iterable[int]) -> None:
+        """Log and save those of `indices` that have no entry, because a lost log may have had one."""
+
+        def add_chunk(chunk: list[int]) -> None:
+            started_at = time.monotonic()
+            added = _reload_as_batch(loader, samples, chunk, requires_no_draw=True)
+            if loader.on_load:
+                loader.on_load(time.monotonic() - started_at)
+            added = added or self._compute_fingerprints(loader, samples, chunk, reports_load=True)
+            self._add_fingerprints(loader, samples, added)
+
+        logged = {index for _, index, _ in _ENTRY.iter_unpack(self._entries)}
+        missing = [index for index in indices if index not in logged]
+        for start in range(0, len(missing), loader.chunk_size):
+            retry_load(loader, functools.partial(add_chunk, missing[start : start + loader.chunk_size]))
+        self.save_entries()
+
     def save_entries(self) -> None:
         """Make the added samples durable. Call this before their rows leave the client."""
         if self._written_bytes == len(self._entries):
@@ -183,16 +203,22 @@ class UseLog:
         return {index: by_row[row] for index, row in zip(indices, rows, strict=True) if row in by_row}
 
 
-def _reload_as_batch(loader: SampleLoader, samples: SampleList, indices: list[int]) -> dict[int, bytes]:
+def _reload_as_batch(
+    loader: SampleLoader, samples: SampleList, indices: list[int], requires_no_draw: bool = False
+) -> dict[int, bytes]:
     """Return the fingerprints of `indices` from one load, or none if they are few, random or unreadable.
 
     In a table with many equal rows, nearly every sample is loaded again, and single loads would dominate.
+    `loader.is_random` covers only earlier loads. With `requires_no_draw`, this one is checked too.
     """
     if loader.is_random is not False or len(indices) <= COMPARED_SAMPLE_COUNT:
         return {}
     rows = samples.get_rows(np.array(indices, np.int64))
     try:
-        by_row = compute_batch_fingerprints(loader, rows.tolist(), loader.load_rows(rows, "fingerprint"))
+        batch = loader.load_rows(rows, "fingerprint")
+        if requires_no_draw and loader.has_drawn("fingerprint"):
+            return {}
+        by_row = compute_batch_fingerprints(loader, rows.tolist(), batch)
     except Exception as error:
         raise_if_host_error(error)
         return {}
