@@ -15,3 +15,6 @@ Entries whose commit a follower has not learned count as present if their chain 
 **Cost (not measured).** The command waits until each recovering replica has run for 10 s. A client reads two links of each stored run when it connects. The protocol gains one field of `Hello` and one operator request.
 
 **Failed attempt.** The first version counted every log that the operator reaches. If only the peer link is cut, that replica's log hid the loss. Only the logs that the overridden replica reaches count now.
+
+An independent test of the fix found three more gaps: an earlier run counted as complete although it can be continued, a run without steps counted as present, and the client chose its last run by file times.
+A client now reports each of its runs, and each is compared by its step count. So a run whose loss was accepted is named again by later overrides, while a client keeps its records.

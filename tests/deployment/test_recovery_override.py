@@ -10,7 +10,7 @@ from unittest.mock import Mock
 import pytest
 import uvloop
 
-from gpsl.client.chain_files import read_chain_head
+from gpsl.client.chain_files import read_chain_heads
 from gpsl.consensus.log_segments import read_entries
 from gpsl.deployment.bundle import load_bundle
 from gpsl.deployment.operator import Operator
@@ -18,10 +18,11 @@ from gpsl.deployment.recovery_override import collect_evidence, find_proven_loss
 from gpsl.errors import GpslError
 from gpsl.ledger.chain import LINK_BYTES, MAGIC, read_link
 from gpsl.ledger.commands import decode_record
-from gpsl.ledger.state import ClusterState
+from gpsl.ledger.state import ClusterState, PastRun
 from gpsl.protocol import operator_messages as api
 from gpsl.protocol.chain_messages import ChainHead
 from gpsl.replica.coordinator.operator.commit_evidence import summarize_log
+from gpsl.settings import RunSettings
 from tests.cli.harness import wait_until
 from tests.cli.image_task import write_clinic
 from tests.deployment.changing_deployment import ChangingDeployment
@@ -35,7 +36,7 @@ def build_report(committed_step=0, logged_step=0, head=None, commit_index=0, **f
     log = api.LogContents(20, [], {RUN_ID: committed_step}, {RUN_ID: logged_step or committed_step})
     for name, value in fields.items():
         setattr(log, name, value)
-    return api.CommitEvidence(0, log, commit_index, {"North": head} if head else {}, 60.0, True)
+    return api.CommitEvidence(0, log, commit_index, {"North": (head,)} if head else {}, 60.0, True)
 
 
 @pytest.mark.parametrize(
@@ -48,6 +49,8 @@ def build_report(committed_step=0, logged_step=0, head=None, commit_index=0, **f
         ([build_report(14, 15, HEAD, later_chain_hashes=[b"of another term"])], ["72756e:15-15"]),
         ([build_report(head=HEAD, ended_run_ids=[RUN_ID])], []),
         ([build_report(30, head=ChainHead(b"new", 4, b"hash"))], ["6e6577:1-4"]),
+        ([build_report(30, head=ChainHead(b"new", 0, b"hash"))], ["6e6577"]),
+        ([build_report(0, head=ChainHead(RUN_ID, 0, b"hash"))], []),
         ([build_report(5, commit_index=31), build_report(5, last_index=24)], ["ledger:25-31"]),
         ([build_report(5, commit_index=31), build_report(5, last_index=31)], []),
     ],
@@ -76,7 +79,7 @@ def test_entries_of_unknown_commit_are_no_loss_unless_they_are_unreadable():
         if entry.payload:
             state.apply_command(decode_record(entry.payload).command, entry.payload)
     assert state.run.step_count
-    heads = {"North": ChainHead(state.run.run_id, state.run.step_count, state.run.chain_hash)}
+    heads = {"North": (ChainHead(state.run.run_id, state.run.step_count, state.run.chain_hash),)}
 
     def find_losses(applied_state, read_log):
         log = summarize_log(applied_state, Mock(read_entries=read_log))
@@ -88,14 +91,24 @@ def test_entries_of_unknown_commit_are_no_loss_unless_they_are_unreadable():
     assert len(find_losses(state, lambda *_: iter(()))) == 2
 
 
-def test_a_client_reports_the_last_intact_link_of_its_last_run(tmp_path):
-    assert read_chain_head(tmp_path / "absent") is None
+@pytest.mark.parametrize(("step_count", "expected_ids"), [(15, []), (10, ["72756e:11-15"])])
+def test_an_earlier_run_may_have_been_continued(step_count, expected_ids):
+    past_run = PastRun(RUN_ID, RunSettings(), 1, [], None, step_count=step_count)
+    environment = Mock(read_entries=lambda *_: [Mock(index=1)])
+    log = summarize_log(ClusterState(1, past_runs=[past_run]), environment)
+    losses = find_proven_losses([api.CommitEvidence(0, log, 1, {"North": (HEAD,)}, 60.0, True)], 0)
+    assert [loss.loss_id for loss in losses] == expected_ids
+
+
+def test_a_client_reports_the_last_intact_link_of_each_run(tmp_path):
+    assert read_chain_heads(tmp_path / "absent") == ()
     chain = build_chain(9)
     for name in (b"old".hex(), RUN_ID.hex(), "notes"):
         (tmp_path / name).mkdir()
         (tmp_path / name / "chain").write_bytes(MAGIC + chain.content + bytes(LINK_BYTES + 3))
-    os.utime(tmp_path / b"old".hex() / "chain", (0, 0))
-    assert read_chain_head(tmp_path) == ChainHead(RUN_ID, 8, read_link(chain, 8).chain_hash)
+    os.utime(tmp_path / RUN_ID.hex() / "chain", (0, 0))
+    chain_hash = read_link(chain, 8).chain_hash
+    assert read_chain_heads(tmp_path) == (ChainHead(b"old", 8, chain_hash), ChainHead(RUN_ID, 8, chain_hash))
 
 
 @pytest.mark.slow
@@ -116,7 +129,7 @@ def test_an_override_discards_proven_steps_only_after_their_confirmation(tmp_pat
         deployment.terminate_nodes(2)
         deployment.run_to_step(15)
         records_directory = deployment.get_state_directory("North") / "records"
-        wait_until(lambda: read_chain_head(records_directory).step_count > 5)
+        wait_until(lambda: read_chain_heads(records_directory)[0].step_count > 5)
         deployment.terminate_nodes(0, 1)
         shutil.rmtree(deployment.get_state_directory(1))
         for replica_id in (1, 2):
@@ -129,7 +142,7 @@ def test_an_override_discards_proven_steps_only_after_their_confirmation(tmp_pat
             return len(reports) == 2 and all(report.client_heads for report in reports)
 
         wait_until(read_evidence)
-        head = read_chain_head(records_directory)
+        (head,) = read_chain_heads(records_directory)
         refusal = override_recovery(1, exit_code=1).stderr
         description = (
             f"steps 6 to {head.step_count} of run {head.run_id.hex()}, which client 'North' has seen"

@@ -9,24 +9,24 @@ from pathlib import Path
 
 from gpsl.client.connection.chain import HEAD_NAME, HISTORY_NAME
 from gpsl.ledger.chain import ChainError, ChainFile, ChainPrefix, count_valid_links, encode_header, read_link
-from gpsl.protocol.chain_messages import ChainHead
+from gpsl.protocol.chain_messages import MAX_CHAIN_HEADS, ChainHead
 from gpsl.storage.files import LocalFileSystem, create_directory, replace_file
 
 _sync_thread = ThreadPoolExecutor(1, "chain-sync")
 
 
-def read_chain_head(records_directory: Path) -> ChainHead | None:
-    """Return the last intact link of the run whose chain was written last, or None if none is readable."""
-    heads = []
+def read_chain_heads(records_directory: Path) -> tuple[ChainHead, ...]:
+    """Return the last intact link of each run. Above `MAX_CHAIN_HEADS` runs, omit the oldest files."""
+    timed_heads = []
     with contextlib.suppress(OSError):
         for path in records_directory.glob("*/chain*"):
             with contextlib.suppress(OSError, ValueError, ChainError):
                 if path.name in (HISTORY_NAME, HEAD_NAME) and (head := _read_last_link(path)):
-                    heads.append((path.stat().st_mtime_ns, head))
-    if not heads:
-        return None
-    run_id = max(heads, key=lambda item: item[0])[1].run_id
-    return max((head for _, head in heads if head.run_id == run_id), key=lambda head: head.step_count)
+                    timed_heads.append((path.stat().st_mtime_ns, head))
+    heads: dict[bytes, ChainHead] = {}
+    for _, head in sorted(timed_heads, key=lambda item: -item[0]):
+        heads[head.run_id] = max(head, heads.get(head.run_id, head), key=lambda other: other.step_count)
+    return tuple(heads.values())[:MAX_CHAIN_HEADS]
 
 
 def _read_last_link(path: Path) -> ChainHead | None:

@@ -45,10 +45,10 @@ def find_proven_losses(reports: Sequence[api.CommitEvidence], replica_id: int) -
     logs = [report.log for report in reports if report.replica_id not in overridden.unreachable_ids]
     lost_heads: dict[bytes, list[tuple[int, str]]] = {}
     for report in reports:
-        heads_by_host = {f"client {name!r}": head for name, head in report.client_heads.items()}
+        proofs = [(f"client {name!r}", head) for name, own in report.client_heads.items() for head in own]
         if report.own_head:
-            heads_by_host[f"replica {report.replica_id}"] = report.own_head
-        for host, head in heads_by_host.items():
+            proofs.append((f"replica {report.replica_id}", report.own_head))
+        for host, head in proofs:
             if not any(_has_head(log, head) for log in logs):
                 lost_heads.setdefault(head.run_id, []).append((head.step_count, host))
     losses = []
@@ -57,12 +57,11 @@ def find_proven_losses(reports: Sequence[api.CommitEvidence], replica_id: int) -
         first_step = max(log.logged_steps.get(run_id, 0) for log in logs) + 1
         if first_step > last_step:  # The logs have other, uncommitted entries for these steps.
             first_step = max(log.committed_steps.get(run_id, 0) for log in logs) + 1
-        losses.append(
-            ProvenLoss(
-                f"{run_id.hex()[:8]}:{first_step}-{last_step}",
-                f"steps {first_step} to {last_step} of run {run_id.hex()}, which {host} has seen",
-            )
-        )
+        loss_id, subject = run_id.hex()[:8], f"run {run_id.hex()}"
+        if last_step:
+            loss_id += f":{first_step}-{last_step}"
+            subject = f"steps {first_step} to {last_step} of {subject}"
+        losses.append(ProvenLoss(loss_id, f"{subject}, which {host} has seen"))
     first_index = max((log.last_index for log in logs), default=0) + 1
     if (last_index := max((report.commit_index for report in reports), default=0)) >= first_index:
         losses.append(
@@ -77,6 +76,6 @@ def find_proven_losses(reports: Sequence[api.CommitEvidence], replica_id: int) -
 def _has_head(log: api.LogContents, head: ChainHead) -> bool:
     return (
         head.run_id in log.ended_run_ids
-        or head.step_count <= log.committed_steps.get(head.run_id, 0)
+        or head.step_count <= log.committed_steps.get(head.run_id, -1)
         or head.chain_hash in log.later_chain_hashes
     )

@@ -11,11 +11,12 @@ from msgspec import Meta
 
 from gpsl.transport.framing import Message
 
+MAX_CHAIN_HEADS = 256
 Hashes = list[Annotated[bytes, Meta(min_length=32, max_length=32)]]
 
 
 class ChainHead(msgspec.Struct, array_like=True, frozen=True):
-    """The last link that a client has stored. It proves the commit of `step_count` steps."""
+    """The last link that a client has stored of a run. It proves the commit of `step_count` steps."""
 
     run_id: Annotated[bytes, Meta(max_length=64)]
     step_count: Annotated[int, Meta(ge=0)]

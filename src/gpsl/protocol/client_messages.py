@@ -14,7 +14,7 @@ from msgspec import Meta
 from gpsl.consensus.replica_set import ReplicaSet
 from gpsl.ledger.commands import Allocation, InvalidatedWindowRange, PositionRange
 from gpsl.ledger.layout import Layout
-from gpsl.protocol.chain_messages import ChainHead, ChainProof, HistoryRequest
+from gpsl.protocol.chain_messages import MAX_CHAIN_HEADS, ChainHead, ChainProof, HistoryRequest
 from gpsl.protocol.fixed_point import GradientFormat
 from gpsl.protocol.package_messages import PackagePart, PackageProgress, PackageRequest
 from gpsl.protocol.signed_revocations import SignedRevocations
@@ -118,8 +118,8 @@ class Hello(Message, tag="Hello"):
     time_zone: Annotated[str, Meta(max_length=100)] = ""
     allows_row_storage: bool = True
     """That of the client's policy."""
-    chain_head: ChainHead | None = None
-    """Of the run that the client has served last. An override of recovery must not discard it unnoticed."""
+    chain_heads: Annotated[tuple[ChainHead, ...], Meta(max_length=MAX_CHAIN_HEADS)] = ()
+    """Of the runs in the client's records. An override of recovery must not discard them unnoticed."""
 
     def supports_version(self, version: int) -> bool:
         return (self.min_protocol_version or self.protocol_version) <= version <= self.protocol_version

@@ -236,7 +236,7 @@ class LogContents(msgspec.Struct):
 
     last_index: int = 0
     ended_run_ids: list[bytes] = []
-    """The runs after which another has started."""
+    """The earlier runs without a step count, which old snapshots lack."""
     committed_steps: dict[bytes, int] = {}
     logged_steps: dict[bytes, int] = {}
     """With those whose commit the replica does not know of."""
@@ -249,7 +249,7 @@ class CommitEvidence(Message, tag="CommitEvidence"):
     log: LogContents
     commit_index: int
     """The highest that the replica knows of. It exceeds `log.last_index` if records are damaged."""
-    client_heads: dict[str, ChainHead]
+    client_heads: dict[str, tuple[ChainHead, ...]]
     """By name, from each client's last connection to this replica's process."""
     uptime_s: float
     is_recovering: bool

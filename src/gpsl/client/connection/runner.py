@@ -20,7 +20,7 @@ from typing import Any, cast
 import msgspec
 import torch
 
-from gpsl.client.chain_files import read_chain_head
+from gpsl.client.chain_files import read_chain_heads
 from gpsl.client.connection.load_reporter import LoadReporter, LoadTimer
 from gpsl.client.connection.protocol import EARLY_LOAD_PRIORITY, ClientProtocol, Priority, Worker
 from gpsl.client.connection.replica_addresses import ReplicaAddresses
@@ -419,7 +419,7 @@ class ClientRunner:
             training_hours=self._config.policy.training_hours,
             time_zone=self._config.policy.time_zone,
             allows_row_storage=self._config.policy.allows_row_storage,
-            chain_head=read_chain_head(self._config.records_directory),
+            chain_heads=read_chain_heads(self._config.records_directory),
         )
         self.protocol.handle_connected(replica, hello)
         if self._config.max_mbit_per_s is None:

@@ -161,7 +161,7 @@ class Coordinator:
             elif isinstance(event, local.PolicyWithdrawn):
                 self._policies.remove_policy(event.client, (gateway, event.connection_id))
             elif isinstance(event, local.ChainHeadReported):
-                self.operator_requests.client_heads[event.client_name] = event.head
+                self.operator_requests.client_heads[event.client_name] = event.heads
             elif isinstance(event, local.RevocationsReported):
                 self._handle_reported_revocations(event.revocations)
             else:

@@ -300,7 +300,7 @@ class ChainHeadReported(Message):
     """From a client's `Hello`. An empty replica has no roster, and so no index for the client."""
 
     client_name: str
-    head: ChainHead
+    heads: tuple[ChainHead, ...]
 
 
 class RevocationsReported(Message):

@@ -29,7 +29,9 @@ def summarize_log(state: ClusterState, environment: Environment) -> api.LogConte
                 if effects.link:
                     contents.later_chain_hashes.append(effects.link[-HASH_BYTES:])
     if contents.last_index:
-        contents.ended_run_ids = [run.run_id for run in preview.past_runs]
+        contents.ended_run_ids = [run.run_id for run in preview.past_runs if not run.step_count]
+        for run in (*state.past_runs, *preview.past_runs):  # One may have been continued since.
+            contents.committed_steps[run.run_id] = contents.logged_steps[run.run_id] = run.step_count
         if preview.run:
             contents.logged_steps[preview.run.run_id] = preview.run.step_count
     return contents

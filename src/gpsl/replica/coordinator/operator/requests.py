@@ -59,7 +59,7 @@ class OperatorRequests:
         self, replica: Replica, environment: Environment, leadership: Leadership, task: TaskPreparation
     ) -> None:
         self.reads = ReadBarrier(environment)
-        self.client_heads: dict[str, ChainHead] = {}
+        self.client_heads: dict[str, tuple[ChainHead, ...]] = {}
         self._start_time = environment.get_time()
         self._replica = replica
         self._environment = environment
