@@ -18,6 +18,11 @@ MAX_ALWAYS_COMPARED_VALUES = 2000
 the Task's attributes, and the objects that any client has changed before."""
 
 
+def get_task_modules(task: Task) -> dict[str, object]:
+    files = TASK_MODULES.get_code(task.training_settings.task).files
+    return {file.module_name: sys.modules.get(file.module_name) for file in files}
+
+
 class SharedTask:
     def __init__(self) -> None:
         self._state: MutableState | None = None
@@ -35,10 +40,8 @@ class SharedTask:
         count_calls: Callable[[], int] | None = None,
     ) -> None:
         """Call this within `suspend_clients`. `count_calls` counts the calls of the dataset methods."""
-        files = TASK_MODULES.get_code(task.training_settings.task).files
-        modules = {file.module_name: sys.modules.get(file.module_name) for file in files}
         self._state = state = self._state or MutableState(type(task))
-        state.add_roots({**modules, "task": task, "other": tuple(other_roots)}, shared_objects)
+        state.add_roots({**get_task_modules(task), "task": task, "other": tuple(other_roots)}, shared_objects)
         self._changed_holders |= {holder: None for holder in state.holders if holder.owner is vars(task)}
         self._count_calls = count_calls
         self._measure_state(state)

@@ -6,13 +6,13 @@ same weights, inputs and random state, and verifies by a checksum that it reprod
 """
 
 import contextlib
-import functools
 import time
 from collections.abc import Iterable, Iterator
 from typing import Any
 
 import torch
 
+from gpsl.client.checks.global_changes import apply_changes, undo_global_changes
 from gpsl.client.checks.model_checker import ModelChecker
 from gpsl.client.checks.server_values import ServerValueGuard
 from gpsl.client.checks.split_check import check_split_model
@@ -30,6 +30,7 @@ from gpsl.model.loading import load_task
 from gpsl.model.private_generators import PrivateGenerators
 from gpsl.model.randomness import save_generators
 from gpsl.model.splitting.model_part import list_model_parts
+from gpsl.model.state.mutable_state import Change
 from gpsl.model.tensors import (
     decode_row_parts,
     encode_rows,
@@ -130,12 +131,12 @@ class ClientEngine:
         self._half = half = ClientModel(self.task, device)
         self._model, self._parameters, self._codec = half.module, half.parameters, half.codec
         self._initial_weights = half.initial_weights
-        self._has_pure_model = has_only_pure_layers(self._model)
         self._builder_directory = RestoringDirectory()
         self.unseeded_generator_paths += self.task_generators.add_new_generators(self.task)
         self.is_model_checked = False
         self._checked_epochs: set[int | None] = set()
         self.fingerprint = compute_definition_digest(self.task, self._model)
+        self._checker, self._checker_changes = self._build_checker()
 
     def share_task(self, shared_task: SharedTask) -> None:
         """Give each client its own values of `task`. They share the model and what the server side reads."""
@@ -169,7 +170,8 @@ class ClientEngine:
             self._codec.load_weights(self._initial_weights)
 
     def measure_layout(self, inputs: Any, labels: torch.Tensor) -> Layout:
-        outputs = self._checker.compute_outputs(inputs)
+        with apply_changes(self._checker_changes):
+            outputs = self._checker.compute_outputs(inputs)
         if not isinstance(outputs, torch.Tensor) or not outputs.is_floating_point():
             raise TaskError("the client model must return one floating-point tensor")
         if outputs.shape[:1] != labels.shape[:1] or outputs.numel() == 0 or labels.numel() == 0:
@@ -189,21 +191,27 @@ class ClientEngine:
 
     def check_model(self, inputs: Any, other_inputs: Any, further_pairs: Iterable[Any] = ()) -> None:
         """Refuse a model that split training would change. The batches share the first of two samples."""
-        self._checker.check_model(inputs, other_inputs, list(further_pairs))
+        with apply_changes(self._checker_changes):
+            self._checker.check_model(inputs, other_inputs, list(further_pairs))
         if list_model_parts(self._model):
-            with self._builder_directory:
+            with self._builder_directory, undo_global_changes(self.task):
                 check_split_model(self.settings, other_inputs)
         self._half.duplicates_single_row = self._checker.duplicates_single_row
-        self._graph_bytes_per_input_byte = self._checker.measure_graph_ratio(inputs, other_inputs)
+        with apply_changes(self._checker_changes):
+            self._graph_bytes_per_input_byte = self._checker.measure_graph_ratio(inputs, other_inputs)
         self.is_model_checked = True
 
-    @functools.cached_property
-    def _checker(self) -> ModelChecker:
-        """Its passes have invented weights, so it has its own instance of a model with the Task's code."""
-        if self._has_pure_model:
-            return ModelChecker(self._half)
-        with self._builder_directory:
-            return ModelChecker(ClientModel(load_task(self.settings), self.device))
+    def _build_checker(self) -> tuple[ModelChecker, list[Change]]:
+        """Its passes have invented weights, so it has its own instance of a model with the Task's code.
+
+        Call this before any `load_dataset`, whose values a constructor may reset. Also return that
+        instance's changes of the global state, which apply only during the checks.
+        """
+        if has_only_pure_layers(self._model):
+            return ModelChecker(self._half), []
+        with self._builder_directory, undo_global_changes(self.task) as changes:
+            checker = ModelChecker(ClientModel(load_task(self.settings), self.device))
+        return checker, changes
 
     def discard_windows(self, window_count: int) -> None:
         """Release the checksums of the first `window_count` windows, which have committed."""
@@ -226,7 +234,8 @@ class ClientEngine:
         """Return the activations. With `attempt`, that attempt's backward pass must reproduce them."""
         self.server_values.check_violation()
         if self.is_model_checked and self.last_loaded_epoch not in self._checked_epochs:
-            self._checker.check_committed_weights(weights)
+            with apply_changes(self._checker_changes):
+                self._checker.check_committed_weights(weights)
             self._checked_epochs.add(self.last_loaded_epoch)
         started_at, is_pure = time.thread_time(), self._is_pure_pass(inputs)
         # PyTorch chooses some kernels by `requires_grad`, so both passes run in the same mode.

@@ -1,0 +1,16 @@
+# The check's instance of the Task changed the serving instance's globals
+
+Cases `constructor_resets_dataset_value` and `check_rebinds_builder_global`, found by an independent test of the client's checks.
+
+**Symptom.** A class attribute that `load_dataset` had set returned to the constructor's default, and the run reported `is_exact`. A builder that rebinds a global dict caused a `KeyError`.
+
+**Cause.** The client constructed the second instance at the first check, after `load_dataset`, and kept its changes.
+
+**Fix.** It constructs that instance before any `load_dataset`. The instance's changes of global variables and class attributes are reverted, and apply only during the checks.
+Those of the instance that checks `split_model` are reverted too.
+
+**Limit.** A change of a library's state, or inside an array above 64 KiB, is not reverted.
+
+**Test.** tests/client/test_global_changes.py.
+
+**Cost.** Not measured: one shallow copy of the global state for each such instance.

@@ -1,0 +1,34 @@
+"""Keeps a check's instance of the Task from changing the global state that the serving instance uses."""
+
+import contextlib
+from collections.abc import Iterator
+
+from gpsl.client.shared_task import get_task_modules
+from gpsl.model.state.mutable_state import MISSING, Change, MappingHolder, MutableState
+from gpsl.model.task import Task
+
+
+@contextlib.contextmanager
+def undo_global_changes(task: Task) -> Iterator[list[Change]]:
+    """Revert the block's changes of global variables and class attributes. The list gets them on exit."""
+    state, changes = MutableState(type(task)), list[Change]()
+    state.add_roots({**get_task_modules(task), type(task).__name__: type(task)})
+    state.add_cached_results()
+    try:
+        yield changes
+    finally:
+        changes += state.list_changes()
+        for change in changes:
+            change.holder.write_value(change.key, change.before)
+
+
+@contextlib.contextmanager
+def apply_changes(changes: list[Change]) -> Iterator[None]:
+    """Apply `changes` for the block, and then restore the values that they have replaced."""
+    with contextlib.ExitStack() as stack:
+        for holder, key, _, value in changes:
+            content = holder.read_content()
+            previous_value = content.get(key, MISSING) if isinstance(holder, MappingHolder) else content
+            stack.callback(holder.write_value, key, previous_value)
+            holder.write_value(key, value)
+        yield
