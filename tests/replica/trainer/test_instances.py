@@ -2,6 +2,7 @@
 
 import contextlib
 import io
+import os
 
 import pytest
 import torch
@@ -79,6 +80,33 @@ class LogTask(ConfigurableTask):
         return {}
 
 
+class LargeTableTask(ConfigurableTask):
+    def __init__(self):
+        super().__init__()
+        self.log_file, self.table = io.StringIO(), torch.ones(2**15)
+        self.teacher = nn.Embedding.from_pretrained(torch.ones(2**15, 1))
+
+    def build_server_model(self):
+        (self.teacher.weight if self.config["is_parameter"] else self.table).mul_(2)
+        return super().build_server_model()
+
+    def compute_loss(self, outputs, labels):
+        return self.table[0] * self.teacher.weight[0, 0] * super().compute_loss(outputs, labels)
+
+
+class LeaderOnlyTask(ConfigurableTask):
+    """An instance that is constructed while RESOURCE_IS_BUSY is set cannot compute a loss."""
+
+    def __init__(self):
+        super().__init__()
+        self.has_resource = "RESOURCE_IS_BUSY" not in os.environ
+
+    def compute_loss(self, outputs, labels):
+        if not self.has_resource:
+            raise OSError("the resource is busy")
+        return super().compute_loss(outputs, labels)
+
+
 class BatchSizeTask(SlicingTask):
     """Appends each batch's size to a list that no restore reaches."""
 
@@ -106,6 +134,13 @@ def test_later_evaluations_keep_the_log_of_the_first_and_get_each_hook_once(tmp_
     assert lines and path.read_text() == 3 * lines
 
 
+@pytest.mark.parametrize("is_parameter", [False, True])
+def test_edit_of_a_large_tensor_applies_once_in_an_instance_with_a_file(is_parameter):
+    run = start_run(LargeTableTask, is_parameter=is_parameter)
+    expected = evaluate_zeros(run)
+    assert [evaluate_zeros(run) for _ in range(2)] == [expected] * 2
+
+
 @pytest.mark.parametrize("task_class", [EditingTask, EditingLogTask])
 @pytest.mark.parametrize("edit", EDITS)
 def test_edit_of_a_builder_applies_once_in_training_and_in_each_evaluation(task_class, edit):
@@ -122,6 +157,13 @@ def test_builder_that_edits_a_module_of_all_instances_is_refused(monkeypatch, ed
     monkeypatch.setattr(CachingTask, "cached_network", build_network())
     with pytest.raises(TrainerFailedError, match=r"each instance of the Task changes the .*'server\.4"):
         start_run(SharedEditingTask, edit=edit)
+
+
+def test_task_whose_second_instance_cannot_take_a_step_is_refused(monkeypatch):
+    run = start_run(LeaderOnlyTask)
+    monkeypatch.setenv("RESOURCE_IS_BUSY", "1")
+    with pytest.raises(TrainerFailedError, match=r"cannot be checked: .*the resource is busy"):
+        run.train_window(run.batches[:1])
 
 
 def test_instance_that_trains_takes_only_the_steps_of_the_run(monkeypatch):

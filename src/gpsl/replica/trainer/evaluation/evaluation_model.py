@@ -60,6 +60,8 @@ class EvaluationModel:
         self.task: Task
         self._task_stores: list[AttributeStore] = []
         """The attributes of `task` as its constructor has left them, and as its first builders have."""
+        self._constructor_checksums: dict[str, int] = {}
+        """Those of the large attributes of `task`, whose in-place changes no store reverts."""
         self._layout: Layout
         self._restore_committed_state: Callable[[], None]
 
@@ -144,22 +146,31 @@ class EvaluationModel:
     def _build_halves(self) -> None:
         """Use a new instance of the Task, because a builder may change a module of the constructor.
 
-        An instance that has a file or a thread is kept if it builds new modules. A new one for each
-        evaluation would truncate its log, and leak the threads.
+        An instance that has a file or a thread is kept if it builds new modules, and if its large values
+        are unchanged. A new one for each evaluation would truncate its log, and leak the threads.
         """
         previous_halves, self._halves, halves = self._halves, [], []
         if previous_halves and is_process_local(vars(self.task), self.task):
             for store in reversed(self._task_stores):
                 store.reset_attributes()
-            halves = self._call_builders()
+            if self._compute_large_value_checksums() == self._constructor_checksums:
+                halves = self._call_builders()
         if not halves or _list_member_ids(halves) & _list_member_ids(previous_halves):
             self.task = load_task(self._settings)
             self._task_stores = [self._record_task_attributes()]
+            self._constructor_checksums = self._compute_large_value_checksums()
             halves = self._call_builders()
         trained_halves = [self.trained.client.model, self.trained.server.model]
         if find_shared_tensor(torch.nn.ModuleList(halves), torch.nn.ModuleList(trained_halves)):
             raise TaskError("validation needs each Task instance to build modules of its own")
         self._halves = halves
+
+    def _compute_large_value_checksums(self) -> dict[str, int]:
+        return {
+            path: zlib.crc32(content)
+            for path, value in self._task_stores[0].list_values().items()
+            if is_plain_data(value) and len(content := try_encode(value) or b"") > MAX_COPIED_BYTES
+        }
 
     def _call_builders(self) -> list[torch.nn.Module]:
         builders = build_client_model, build_server_model
