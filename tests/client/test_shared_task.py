@@ -67,6 +67,8 @@ STORES = {
     "cached_dict": (lambda task, x: get_options().update(median=x), lambda task: get_options()["median"]),
     "cached_helper": (lambda task, x: setattr(get_scaler(), "value", x), lambda task: get_scaler().value),
     "cached_method": (lambda task, x: setattr(task, "value", x), lambda task: task.get_cached_value()),
+    "instance_cache": (lambda task, x: setattr(task, "value", x), lambda task: task.instance_cache()),
+    "closure_cache": (lambda task, x: setattr(task, "value", x), lambda task: task.closure_cache()),
 }
 
 
@@ -86,6 +88,11 @@ class StoringTask(ConfigurableTask):
         super().__init__()
         self.helper, self.values, self.history = types.SimpleNamespace(scaler=Scaler()), {}, []
         self.tensor, self.array = torch.zeros(()), np.zeros(1)
+        self.instance_cache = functools.lru_cache(8)(self.get_value)
+        self.closure_cache = functools.cache(lambda: self.value)
+
+    def get_value(self):
+        return self.value
 
     @functools.cache  # noqa: B019
     def get_cached_value(self):

@@ -181,8 +181,8 @@ class MutableState:
     def replace_method_caches(self) -> None:
         """Give each method with `functools.cache` an empty cache, as a new instance has. That is a change."""
         for holder in self.holders:
-            for name, value in holder.content.items() if type(holder) is _ClassHolder else ():
-                if type(value) is _CACHE_TYPE:
+            for name, value in holder.content.items() if isinstance(holder, MappingHolder) else ():
+                if type(value) is _CACHE_TYPE and _is_method_cache(holder, value):
                     decorate = functools.lru_cache(**value.cache_parameters())
                     holder.write_value(name, decorate(value.__wrapped__))
 
@@ -270,6 +270,18 @@ def has_equal_elements(first: Any, second: Any) -> bool:
     if not torch.is_tensor(first):
         return bool(first.tobytes() == second.tobytes())
     return torch.equal(first, second) or bool(((first == second) | (first.isnan() & second.isnan())).all())
+
+
+def _is_method_cache(holder: Holder, cache: Any) -> bool:
+    """An instance's cache of a method or a closure counts only if it is empty: a copy would lose results."""
+    if type(holder) is _ClassHolder:
+        return True
+    if "__spec__" in holder.owner or cache.cache_info().currsize:
+        return False
+    function = cache.__wrapped__
+    return type(function) in (types.MethodType, functools.partial) or "<locals>" in getattr(
+        function, "__qualname__", ""
+    )
 
 
 def _has_cache_links(value: object) -> bool:
