@@ -235,17 +235,27 @@ def test_borrowed_samples_are_not_guessed_after_a_state_loss_and_an_exchange(tmp
         open_epoch(start_table_worker(tmp_path, numbers), 4, previous, range(5))
 
 
-@pytest.mark.xfail(strict=True, reason="a use log from a backup counts as complete")
-def test_use_log_from_a_backup_repeats_no_sample(tmp_path):
+@pytest.mark.parametrize("noise", [0, 1])
+def test_use_log_from_a_backup_repeats_no_sample(tmp_path, noise):
     numbers, state = list(range(ROW_COUNT)), tmp_path / "state"
-    allocation = open_epoch(worker := start_table_worker(state, numbers), 0)
+    allocation = open_epoch(worker := start_table_worker(state, numbers, noise=noise), 0)
     request_rows(worker, allocation, range(10))
     shutil.copytree(state, tmp_path / "backup")
     used = get_numbers(request_rows(worker, allocation, range(10, 50)))[0]
     unused = worker._epochs.build_order(allocation)[50].item()
     numbers[used], numbers[unused] = unused, used
     with pytest.raises(SampleListChangedError):
-        request_rows(start_table_worker(tmp_path / "backup", numbers), allocation, [50])
+        request_rows(start_table_worker(tmp_path / "backup", numbers, noise=noise), allocation, [50])
+
+
+def test_skipped_positions_allow_a_correction_and_a_move_of_later_samples(tmp_path):
+    numbers = list(range(ROW_COUNT))
+    allocation = open_epoch(worker := start_table_worker(tmp_path, numbers), 0)
+    request_rows(worker, allocation, range(10))
+    order = worker._epochs.build_order(allocation).tolist()
+    numbers[order[20]], numbers[order[60]], numbers[order[70]] = 500, order[70], order[60]
+    reply = request_rows(start_table_worker(tmp_path, numbers), allocation, range(50, ROW_COUNT))
+    assert sorted(get_numbers(reply)) == sorted(order[50:])
 
 
 @pytest.mark.xfail(strict=True, reason="split_dataset hashes the index of a sample's part")

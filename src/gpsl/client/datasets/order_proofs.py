@@ -61,13 +61,17 @@ def create_proof(
     loader: SampleLoader, samples: SampleList, indices: Array, salt: bytes, is_timed: bool
 ) -> OrderProof:
     """With `is_timed`, hash only as many of `indices` as the time allows."""
-    engine, first_rows = loader.engine, samples.get_rows(indices[:1])
+    first_rows = samples.get_rows(indices[:1])
     if hash_row_inputs(loader, first_rows, 1) != hash_row_inputs(loader, first_rows, 1):
         indices = indices[:0]
-    timeout_s = min(MAX_DURATION_S, TIMEOUT_FRACTION * engine.departure_timeout_s) / len(
-        engine.client_indices
-    )
-    return _hash_samples(loader, samples.get_rows(indices), salt, timeout_s if is_timed else math.inf)
+    timeout_s = compute_pass_timeout(loader) if is_timed else math.inf
+    return _hash_samples(loader, samples.get_rows(indices), salt, timeout_s)
+
+
+def compute_pass_timeout(loader: SampleLoader) -> float:
+    """Return the seconds that an inventory may spend on one pass over the samples."""
+    engine = loader.engine
+    return min(MAX_DURATION_S, TIMEOUT_FRACTION * engine.departure_timeout_s) / len(engine.client_indices)
 
 
 def check_proof(

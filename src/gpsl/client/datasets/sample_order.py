@@ -12,6 +12,7 @@ from gpsl.client.datasets.dataset_parts import DatasetParts, match_parts, probe_
 from gpsl.client.datasets.order_proofs import (
     OrderRecord,
     check_proof,
+    compute_pass_timeout,
     create_proof,
     decode_proof,
     shuffle_indices,
@@ -57,6 +58,12 @@ class SampleOrders:
         allocation = replace(allocation, content_probes=probes)
         if dataset.needs_use_log:
             self._create_log_file(allocation)
+            UseLog(self._get_snapshot_path(allocation), is_synced=False).save_snapshot(
+                dataset.loader,
+                samples,
+                _list_hashed_indices(allocation),
+                compute_pass_timeout(dataset.loader),
+            )
         self._write_record(dataset, samples, allocation, True)
         return probes
 
@@ -111,11 +118,17 @@ class SampleOrders:
         """
         record = self._get_file(allocation).read_value()
         if record and not record.has_complete_use_log:
-            if proof := decode_proof(allocation):
-                indices = shuffle_indices(samples.sample_count)[: proof.hashed_count]
-                use_log.add_missing_samples(dataset.loader, samples, indices.tolist())
+            use_log.add_missing_samples(dataset.loader, samples, _list_hashed_indices(allocation))
             self._create_log_file(allocation)
             self._get_file(allocation).write_value(replace(record, has_complete_use_log=True))
+
+    def restore_use_log(self, use_log: UseLog, allocation: Allocation, order: Array, indices: Array) -> None:
+        """Log the samples that precede `indices` in `order` as used, if `use_log` was just opened."""
+        if not use_log.is_restored:
+            is_requested = np.isin(order, indices)
+            stop = np.flatnonzero(is_requested).max(initial=0)
+            earlier_indices = order[:stop][~is_requested[:stop]]
+            use_log.restore_entries(self._get_snapshot_path(allocation), earlier_indices.tolist())
 
     def has_same_inputs(self, dataset: LoadedDataset, samples: SampleList, allocation: Allocation) -> bool:
         """Compare the proof of `allocation`, or all of its content probes if that is impossible."""
@@ -143,6 +156,9 @@ class SampleOrders:
         record = OrderRecord(1, has_complete_use_log, probe_parts(dataset.loader, probed_rows))
         self._get_file(allocation).write_value(record)
 
+    def _get_snapshot_path(self, allocation: Allocation) -> Path:
+        return self.directory / f"{_get_record_name(allocation)}.snapshot"
+
     def _get_file(self, allocation: Allocation) -> StateFile[OrderRecord]:
         """The file is not synced: without it, unchanged data still continues."""
         return StateFile(self.directory / _get_record_name(allocation), OrderRecord, is_synced=False)
@@ -151,6 +167,15 @@ class SampleOrders:
 def _get_record_name(allocation: Allocation) -> str:
     """The inventory does not know the head that a continuation keeps."""
     return get_log_name(replace(allocation, head_indices=()))
+
+
+def _list_hashed_indices(allocation: Allocation) -> list[int]:
+    """Return the indices that the proof of a dataset with a use log covers."""
+    proof = decode_proof(allocation)
+    indices: list[int] = shuffle_indices(allocation.sample_count)[
+        : proof.hashed_count if proof else 0
+    ].tolist()
+    return indices
 
 
 def _select_part_probes(dataset: LoadedDataset, samples: SampleList) -> dict[str, dict[str, int]]:

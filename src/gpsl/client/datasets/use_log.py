@@ -4,8 +4,9 @@ An index names a sample only while the data keeps its order. So the client logs 
 before it sends that row. If an input recurs under another index, the earlier index is loaded again. If that
 still has the input, the two samples are duplicates. Otherwise the sample has moved, and is not sent.
 N uses without a repetition omit none of N samples, so no pass over the whole dataset is needed.
+A log from a backup lacks the later uses. They are restored from a *snapshot*, which the inventory has saved.
 
-Format 1 is a sequence of `gpsl.storage.records` of equal size, whose payload is `_ENTRY`.
+Format 1 of both is a sequence of `gpsl.storage.records` of equal size, whose payload is `_ENTRY`.
 """
 
 import functools
@@ -15,7 +16,7 @@ import os
 import struct
 import time
 from collections import defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -83,6 +84,7 @@ class UseLog:
         """The indices to load again when the input recurs. Each is loaded once, so duplicates take linear
         time."""
         self._refused_indices: Sequence[int] = ()
+        self.is_restored = False
 
     @property
     def is_empty(self) -> bool:
@@ -131,20 +133,28 @@ class UseLog:
 
     def add_missing_samples(self, loader: SampleLoader, samples: SampleList, indices: Iterable[int]) -> None:
         """Log and save those of `indices` that have no entry, because a lost log may have had one."""
-
-        def add_chunk(chunk: list[int]) -> None:
-            started_at = time.monotonic()
-            added = _reload_as_batch(loader, samples, chunk, requires_no_draw=True)
-            if loader.on_load:
-                loader.on_load(time.monotonic() - started_at)
-            added = added or self._compute_fingerprints(loader, samples, chunk, reports_load=True)
+        for added in self._iterate_chunk_fingerprints(loader, samples, self._list_missing_indices(indices)):
             self._add_fingerprints(loader, samples, added)
-
-        logged = {index for _, index, _ in _ENTRY.iter_unpack(self._entries)}
-        missing = [index for index in indices if index not in logged]
-        for start in range(0, len(missing), loader.chunk_size):
-            retry_load(loader, functools.partial(add_chunk, missing[start : start + loader.chunk_size]))
         self.save_entries()
+
+    def save_snapshot(
+        self, loader: SampleLoader, samples: SampleList, indices: Iterable[int], timeout_s: float
+    ) -> None:
+        """Save the fingerprints of those `indices` that are reached within `timeout_s`, without a check."""
+        deadline = time.monotonic() + timeout_s
+        for added in self._iterate_chunk_fingerprints(loader, samples, self._list_missing_indices(indices)):
+            self._entries += b"".join(_ENTRY.pack(USE_LOG_FORMAT_VERSION, *item) for item in added.items())
+            if time.monotonic() > deadline:
+                break
+        self.save_entries()
+
+    def restore_entries(self, snapshot_path: Path, indices: Iterable[int]) -> None:
+        """Log those of `indices` that have no entry with their fingerprints from `save_snapshot`."""
+        self.is_restored = True
+        if missing := set(self._list_missing_indices(indices)):
+            entries = _ENTRY.iter_unpack(_read_entries(snapshot_path))
+            self._entries += b"".join(_ENTRY.pack(*entry) for entry in entries if entry[1] in missing)
+            self._indices_by_input = _group_by_input(entry[1:] for entry in _ENTRY.iter_unpack(self._entries))
 
     def save_entries(self) -> None:
         """Make the added samples durable. Call this before their rows leave the client."""
@@ -165,6 +175,25 @@ class UseLog:
                 if is_new_file:
                     LocalFileSystem(self.path.parent).sync("")
         self._written_bytes = len(self._entries)
+
+    def _list_missing_indices(self, indices: Iterable[int]) -> list[int]:
+        logged = {index for _, index, _ in _ENTRY.iter_unpack(self._entries)}
+        return [index for index in indices if index not in logged]
+
+    def _iterate_chunk_fingerprints(
+        self, loader: SampleLoader, samples: SampleList, indices: list[int]
+    ) -> Iterator[dict[int, bytes]]:
+        def load_chunk(chunk: list[int]) -> dict[int, bytes]:
+            started_at = time.monotonic()
+            fingerprints = _reload_as_batch(loader, samples, chunk, requires_no_draw=True)
+            if fingerprints and loader.on_load:
+                loader.on_load(time.monotonic() - started_at)
+            return fingerprints or self._compute_fingerprints(loader, samples, chunk, reports_load=True)
+
+        for start in range(0, len(indices), loader.chunk_size):
+            yield retry_load(
+                loader, functools.partial(load_chunk, indices[start : start + loader.chunk_size])
+            )
 
     def _add_fingerprints(self, loader: SampleLoader, samples: SampleList, added: dict[int, bytes]) -> None:
         inputs = {fingerprint[:HASH_BYTES] for fingerprint in added.values()}
@@ -211,7 +240,8 @@ def _reload_as_batch(
     In a table with many equal rows, nearly every sample is loaded again, and single loads would dominate.
     `loader.is_random` covers only earlier loads. With `requires_no_draw`, this one is checked too.
     """
-    if loader.is_random is not False or len(indices) <= COMPARED_SAMPLE_COUNT:
+    may_be_random = loader.is_random or (loader.is_random is None and not requires_no_draw)
+    if may_be_random or len(indices) <= COMPARED_SAMPLE_COUNT:
         return {}
     rows = samples.get_rows(np.array(indices, np.int64))
     try:

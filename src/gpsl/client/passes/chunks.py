@@ -177,6 +177,7 @@ def load_chunk(epochs: OpenEpochs, chunk: Chunk, images: dict[int, ImageSize]) -
     if (limit := data.allocation.max_label_magnitude) and label_magnitude > limit:
         raise InputOutlierError("labels", label_magnitude, limit)
     if data.use_log and not batch:
+        epochs.orders.restore_use_log(data.use_log, data.allocation, data.order, chunk.indices)
         data.use_log.add_samples(loader, data.committed_list, chunk.indices.tolist(), (inputs, labels))
     return inputs, labels
 
