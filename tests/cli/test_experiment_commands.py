@@ -29,6 +29,7 @@ class FakeOperator:
     def __init__(self, *runs, queued_runs=()):
         self.status, self.requests = build_status(runs[-1].run_id.hex()), []
         self._run_list = api.RunList(list(runs), list(queued_runs))
+        self.replicas = mock.Mock(target_ids=(0, 1, 2))
 
     async def call_leader(self, request, reply_type):
         self.requests.append(request)
