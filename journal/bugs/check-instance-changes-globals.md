@@ -9,8 +9,11 @@ Cases `constructor_resets_dataset_value` and `check_rebinds_builder_global`, fou
 **Fix.** It constructs that instance before any `load_dataset`. The instance's changes of global variables and class attributes are reverted, and apply only during the checks.
 Those of the instance that checks `split_model` are reverted too.
 
-**Limit.** A change of a library's state, or inside an array above 64 KiB, is not reverted.
+**Failed attempt.** A second independent test found four more regressions. The check loaded samples with its own instance's globals. Its constructor repeated an edit of an array above 64 KiB,
+removed the serving module's hook, or closed the file to which the revert then returned. Samples now load first, the serving Task and model are restored too, and a closed file stays replaced.
 
-**Test.** tests/client/test_global_changes.py.
+**Limit.** A change of a library's state, such as a removed `TemporaryDirectory`, or inside an array above 256 MiB, is not reverted.
 
-**Cost.** Not measured: one shallow copy of the global state for each such instance.
+**Test.** tests/client/test_global_changes.py and test_check_instance.py.
+
+**Cost.** Not measured: one shallow copy of the global state, and a copy of its arrays, for each such instance.

@@ -14,6 +14,7 @@ it often holds logs and a clinic's own files. Comparing files that the Task writ
 
 An independent test of the fix then found four more: `torch.save` writes a cache in native code, a library read the directory's `.egg-info`, a restore put the old
 file's values back after `accept-build`, and an export did not compare the files. A cache was also exempt only in the process that had written it, so it now gets a marker.
+Beside the cache, that marker was loaded by a Task that lists the directory, so it is in `__pycache__`.
 
 **Cost.** A field in the announcement, in the `Build`, and in training state 6. The hook is a Python call for each audit event, such as `id()`. A clinic that lacks a file which the leader's client builder
 reads, such as optional pretrained weights, is now refused. Clients of 0.5.0 prove no data, and files that only native code or a dataset opens are not covered.

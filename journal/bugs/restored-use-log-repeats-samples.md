@@ -15,4 +15,4 @@ Requiring the proof after a gap was not built: an absence leaves a gap too, so a
 **Test.** `test_use_log_from_a_backup_repeats_no_sample` and the next test in tests/client/test_sample_order.py.
 
 **Cost.** Each inventory of a dataset without ids makes a second pass, with the proof's time limit plus one chunk. A slower dataset has only a random part saved.
-After a restart, dropped samples count as used, so a change of one that has a duplicate counts as a move. Not measured.
+After a restart, dropped samples count as used, so a change of one that has a duplicate counts as a move. [One measurement](../decisions/where-the-time-goes.md#the-cost-of-the-fixes) has 4.2 loads instead of 2.2.

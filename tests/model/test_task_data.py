@@ -95,6 +95,12 @@ def test_caches_hidden_files_and_other_directories_are_not_compared(tmp_path):
     write_files(tmp_path, {"site.txt": "2"})
     other = read_digests(tmp_path / "client", source | {".env": "2", "cache": "2"})
     assert expected.keys() == {"cache"} and describe_data_difference(other, expected) == ""
+    assert {path.name for path in (tmp_path / "leader").iterdir()} == {
+        ".env",
+        "__pycache__",
+        "cache",
+        *source,
+    }
     assert read_digests(tmp_path / "leader", source) == {"cache": UNCOMPARED_DIGEST}
     assert read_digests(tmp_path / "leader", source | {"cache": "edited"}) != {"cache": UNCOMPARED_DIGEST}
 

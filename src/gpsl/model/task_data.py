@@ -118,16 +118,18 @@ def describe_data_files(
         is_source = any(name == Path(file.name) for file in source_files)
         if is_source or is_library_file or any(map(_GENERATED_NAME.fullmatch, name.parts)):
             continue
-        if digest := _compute_digest(path, is_written):
+        if digest := _compute_digest(path, is_written, directory):
             data_files[ascii(str(name))[1:-1]] = DataFile(path, digest, is_server_only)
     return data_files
 
 
-def _compute_digest(path: Path, is_written: bool) -> bytes:
-    """A hidden file beside a written one lets later processes recognize that content as the Task's own."""
-    digest, marker_path = hash_file(path), path.with_name(f".{path.name}.written-by-task")
+def _compute_digest(path: Path, is_written: bool, directory: Path) -> bytes:
+    """A marker among the bytecode lets later processes recognize written content as the Task's own."""
+    digest, name_digest = hash_file(path), hashlib.sha256(bytes(path.relative_to(directory))).hexdigest()
+    marker_path = directory / "__pycache__" / f"{name_digest}.written-by-task"
     with contextlib.suppress(OSError):
         if is_written and digest:
+            marker_path.parent.mkdir(exist_ok=True)
             marker_path.write_bytes(digest)
         is_written = is_written or marker_path.read_bytes() == digest
     return UNCOMPARED_DIGEST if is_written else digest

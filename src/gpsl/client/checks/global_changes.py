@@ -1,23 +1,27 @@
 """Keeps a check's instance of the Task from changing the global state that the serving instance uses."""
 
 import contextlib
+import io
 from collections.abc import Iterator
 
 from gpsl.client.shared_task import get_task_modules
 from gpsl.model.state.mutable_state import MISSING, Change, MappingHolder, MutableState
 from gpsl.model.task import Task
 
+MAX_RESTORED_ARRAY_BYTES = 2**28
+"""Each array up to this size is copied for the duration of the block."""
+
 
 @contextlib.contextmanager
-def undo_global_changes(task: Task) -> Iterator[list[Change]]:
-    """Revert the block's changes of global variables and class attributes. The list gets them on exit."""
-    state, changes = MutableState(type(task)), list[Change]()
-    state.add_roots({**get_task_modules(task), type(task).__name__: type(task)})
+def undo_global_changes(task: Task, model: object) -> Iterator[list[Change]]:
+    """Revert the block's changes of globals, classes, `task` and `model`. The list gets them on exit."""
+    state, changes = MutableState(type(task), MAX_RESTORED_ARRAY_BYTES), list[Change]()
+    state.add_roots({**get_task_modules(task), type(task).__name__: type(task), "self": task, "model": model})
     state.add_cached_results()
     try:
         yield changes
     finally:
-        changes += state.list_changes()
+        changes += (change for change in state.list_changes() if not _is_closed_file(change.before))
         for change in changes:
             change.holder.write_value(change.key, change.before)
 
@@ -32,3 +36,8 @@ def apply_changes(changes: list[Change]) -> Iterator[None]:
             stack.callback(holder.write_value, key, previous_value)
             holder.write_value(key, value)
         yield
+
+
+def _is_closed_file(value: object) -> bool:
+    """The block has closed and replaced it, so the serving instance needs the new one."""
+    return isinstance(value, io.IOBase) and value.closed

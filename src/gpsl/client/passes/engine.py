@@ -191,10 +191,11 @@ class ClientEngine:
 
     def check_model(self, inputs: Any, other_inputs: Any, further_pairs: Iterable[Any] = ()) -> None:
         """Refuse a model that split training would change. The batches share the first of two samples."""
+        further_pairs = list(further_pairs)  # The dataset must load them with the serving instance's globals.
         with apply_changes(self._checker_changes):
-            self._checker.check_model(inputs, other_inputs, list(further_pairs))
+            self._checker.check_model(inputs, other_inputs, further_pairs)
         if list_model_parts(self._model):
-            with self._builder_directory, undo_global_changes(self.task):
+            with self._builder_directory, undo_global_changes(self.task, self._model):
                 check_split_model(self.settings, other_inputs)
         self._half.duplicates_single_row = self._checker.duplicates_single_row
         with apply_changes(self._checker_changes):
@@ -209,7 +210,7 @@ class ClientEngine:
         """
         if has_only_pure_layers(self._model):
             return ModelChecker(self._half), []
-        with self._builder_directory, undo_global_changes(self.task) as changes:
+        with self._builder_directory, undo_global_changes(self.task, self._model) as changes:
             checker = ModelChecker(ClientModel(load_task(self.settings), self.device))
         return checker, changes
 

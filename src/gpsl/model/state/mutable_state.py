@@ -138,7 +138,8 @@ class _ArrayHolder(Holder):
 
 
 class MutableState:
-    def __init__(self, task_class: type) -> None:
+    def __init__(self, task_class: type, max_array_bytes: int | None = None) -> None:
+        self._max_array_bytes = max_array_bytes or MAX_ARRAY_BYTES
         self.holders: list[Holder] = []
         self._is_user_module: Callable[[object], bool] = lambda name: is_user_module(str(name), task_class)
         self._visited: dict[int, object] = {}
@@ -196,7 +197,7 @@ class MutableState:
             if len(value) <= MAX_SEARCHED_ITEMS:
                 yield from ((f"{path}[{index}]", item) for index, item in enumerate(value))
         elif issubclass(kind, torch.Tensor | np.ndarray):
-            if _is_small_array(value):
+            if _is_small_array(value, self._max_array_bytes):
                 self.holders.append(_ArrayHolder(value, path))
             for name in ("_backward_hooks", "_post_accumulate_grad_hooks", "__dict__"):
                 yield path, getattr(value, name, None) or None
@@ -288,12 +289,12 @@ def _has_cache_links(value: object) -> bool:
     return type(value) is dict and any(type(x).__name__ == "_lru_list_elem" for x in value.values())
 
 
-def _is_small_array(value: Any) -> bool:
+def _is_small_array(value: Any, max_bytes: int) -> bool:
     if type(value) is np.ndarray:
-        return value.nbytes <= MAX_ARRAY_BYTES and value.flags.writeable
+        return value.nbytes <= max_bytes and value.flags.writeable
     is_dense = type(value) is torch.Tensor and value.layout is torch.strided
     is_plain = is_dense and not (value.is_meta or value.is_nested or value.is_quantized)
-    return is_plain and not value.is_inference() and value.nbytes <= MAX_ARRAY_BYTES
+    return is_plain and not value.is_inference() and value.nbytes <= max_bytes
 
 
 def _is_searched_instance(value: object, is_user_class: bool) -> bool:
