@@ -1,0 +1,54 @@
+# Where the reference epoch's time goes, and what the fixes of 0.6.0 cost
+
+No speed work followed from this table. It is the baseline for any that does.
+
+## Method
+
+`python experiments/time_breakdown/measure.py workloads/reference.toml --set training.seed=S` runs the full job: 900 clients, 30 million samples, 117,188 steps and 3 replicas.
+It traces each window, reply, stall and sync. All processes shared one idle machine with 32 cores, with simulated round trips and stalls. No cluster of separate machines was available.
+The source is 82bd5324. Each trial passed, and so did each audit.
+
+The limit is the larger of two times that no overlap can remove. `experiments/time_breakdown/limit.py` models the round trips and stalls of the seed's own traces with free computation,
+for 129 windows where the runs had 116. The other is the trainer's measured busy time, since its steps are serial. That is this trainer's limit on one core, and not the processor's.
+
+## The table
+
+| | Seed 8101 | 8102 | 8103 |
+| --- | --- | --- | --- |
+| Training, after 10 to 12 s of start-up | 168.5 s | 101.9 s | 115.6 s |
+| Limit: round trips and stalls; trainer | 82.7; 70.4 s | 54.0; 62.9 s | 65.3; 63.1 s |
+| Time over the limit | 2.0 | 1.6 | 1.8 |
+| Forward phase of the median window: half of the clients, 90%, the last | 0.14, 0.19, 1.43 s | 0.15, 0.21, 1.48 s | 0.16, 0.23, 1.38 s |
+| Backward phase, likewise | 0.09, 0.12, 1.36 s | 0.09, 0.12, 1.43 s | 0.09, 0.13, 1.35 s |
+| The longest forward; backward phase | 28.4; 29.7 s | 9.4; 9.3 s | 12.0; 8.5 s |
+| One forward request: median, slowest 1% | 0.14, 0.86 s | 0.15, 0.54 s | 0.16, 0.57 s |
+| One backward request, likewise | 0.09, 0.21 s | 0.09, 0.25 s | 0.09, 0.23 s |
+| The leader's time: the trainer computes | 70.4 s | 62.9 s | 63.1 s |
+| It waits for the first 90% of the replies, forward; backward | 3.8; 2.3 s | 2.5; 1.8 s | 3.5; 1.4 s |
+| It waits for a seal or a key | 3.0 s | 0.2 s | 1.5 s |
+| It waits for the last 10%, forward; backward | 82.1; 6.5 s | 34.0; 0.5 s | 39.8; 6.2 s |
+| Commits, and nothing in flight | 0.4 s | 0.1 s | 0.1 s |
+| Disk: all syncs of the busiest process | 0.64 s | 0.60 s | 0.63 s |
+| Cores in use: all clients; gateways, which send and receive; trainers | 3.9; 0.6; 0.4 | 6.0; 1.0; 0.6 | 5.5; 0.9; 0.5 |
+| Share of the tails' time whose last client was in an injected stall | 100% | 100% | 100% |
+
+Windows overlap, so each instant of the leader counts for the first of its rows that applies. A sample sends 263 bytes and receives 156.
+The CPU times cover the whole training, and not only the time up to 90%. A simulated client uses under 1% of a core, and otherwise waits for a request.
+
+**The last clients were last because of a fault.** The tail is seven to twelve times the time to 90%, and it is the injected stalls, not more work or a slower host.
+The trainer and the tails take turns instead of overlapping: together they are 94 to 96% of the run. That is what stands between these times and the limit.
+
+## The cost of the fixes
+
+Three runs of each commit, alternating with e987dbab. The exact steps are those of `workloads/lan.toml` at 1 × 1, measured at a263c6fd.
+
+| | e987dbab | With the fixes |
+| --- | --- | --- |
+| Reference epoch, seeds 8101 to 8103 | 170.9, 100.4, 111.7 s | 168.5, 101.9, 115.6 s |
+| Its CPU time, with the audit | 1,158, 1,008, 1,023 s | 1,168, 1,041, 1,084 s |
+| Exact steps a second, 16 clients | 39.9 (35.3 to 41.5) | 37.3 (36.4 to 39.1) |
+| The same with a single replica, which now syncs twice | 49.6 (46.2 to 50.9) | 41.2 (40.9 to 43.5) |
+| The same with 900 clients and 3 replicas | 22.3 (22.2 to 23.1) | 21.9 (20.9 to 22.7) |
+
+Of the exact steps, only the single replica's ranges do not overlap. `workloads/availability.toml` was not measured.
+A dataset without ids is loaded 4.2 times an epoch instead of 2.2, until its two passes reach their time limit: 62 s instead of 35 for three epochs of 960 samples at 4 ms, in one run each on a busy machine.
