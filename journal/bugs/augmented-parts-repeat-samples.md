@@ -1,6 +1,6 @@
 # Reordered parts with private generators repeated samples
 
-Case `b5_augmented_parts_repeat_samples`, found by an independent test of the matching of parts.
+Case `augmented_parts_repeat_samples`, found by an independent test of the matching of parts.
 
 **Symptom.** Each part of a `ConcatDataset` had a transform with its own generator. After a rename of one directory, 24 of 320 images trained twice and 24 never.
 

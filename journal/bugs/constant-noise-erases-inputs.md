@@ -1,6 +1,6 @@
 # A random input mask disabled the comparison of a batch with its parts
 
-Case `b4_input_mask_hides_squeeze`, found by an independent test of the client checks.
+Case `input_mask_hides_squeeze`, found by an independent test of the client checks.
 
 **Symptom.** A client half with `squeeze()` and `masked_fill(torch.bernoulli(p).bool(), 0)` reported `is_exact`, with weights that differed from a plain loop's by 0.016.
 

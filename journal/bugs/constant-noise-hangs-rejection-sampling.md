@@ -1,6 +1,6 @@
 # Constant noise made a rejection loop infinite
 
-Case `b4_truncated_noise_hangs_client`, found by an independent test of the client checks. No release has this bug.
+Case `truncated_noise_hangs_client`, found by an independent test of the client checks. No release has this bug.
 
 **Symptom.** A client whose half called `nn.init.trunc_normal_` in its forward pass never joined.
 

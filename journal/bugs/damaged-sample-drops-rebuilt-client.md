@@ -1,6 +1,6 @@
 # After a state loss, one damaged sample made a client depart
 
-Case `b5_damaged_sample_drops_rebuilt_client`, found by an independent test of the order proof. No release has this bug.
+Case `damaged_sample_drops_rebuilt_client`, found by an independent test of the order proof. No release has this bug.
 
 **Symptom.** A client without ids lost its state and continued. Later in the epoch one sample became NaN, and after a restart the client left with `sample_list_changed`.
 

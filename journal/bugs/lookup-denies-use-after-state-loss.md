@@ -1,6 +1,6 @@
 # After a state loss within a run, the lookup showed no use of a trained sample
 
-Case `b2_lookup_denies_use_after_state_loss`, found by an independent test of the fix in [lookup-ignores-damaged-evidence.md](lookup-ignores-damaged-evidence.md).
+Case `lookup_denies_use_after_state_loss`, found by an independent test of the fix in [lookup-ignores-damaged-evidence.md](lookup-ignores-damaged-evidence.md).
 
 **Symptom.** A client lost its state directory after step 5, and served steps 6 to 10. For a sample of step 2, `gpsl audit --sample-id` gave the answer for an unused one.
 

@@ -1,6 +1,6 @@
 # A client half was refused for state that affects no output
 
-Case `b4_unread_average_is_refused`, found by an independent test of the client checks. No release has this bug.
+Case `unread_average_is_refused`, found by an independent test of the client checks. No release has this bug.
 
 **Symptom.** `m = 0.1 * x + 0.9 * m`, `m += 0.1 * (x - m)`, `del log[:-100]`, `m = max(m, duration)` and `if n % 1000 == 0: print(n)` were refused as "changes and reads".
 

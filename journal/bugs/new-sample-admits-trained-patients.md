@@ -1,6 +1,6 @@
 # One new training sample let `gpsl evaluate` validate on trained patients
 
-Case `b2_one_new_sample_admits_trained_patients`, found by an independent test of the fix in [evaluation-ignores-lineage.md](evaluation-ignores-lineage.md).
+Case `one_new_sample_admits_trained_patients`, found by an independent test of the fix in [evaluation-ignores-lineage.md](evaluation-ignores-lineage.md).
 
 **Symptom.** A clinic added patient ids and one training sample after a run. The export's evaluation used all 80 validation samples, although 40 were of trained patients.
 

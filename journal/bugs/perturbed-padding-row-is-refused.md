@@ -1,6 +1,6 @@
 # A text encoder was refused for a padding row that only the check had changed
 
-Case `b4_padding_embedding_is_refused`, found by an independent test of the client checks. No release has this bug.
+Case `padding_embedding_is_refused`, found by an independent test of the client checks. No release has this bug.
 
 **Symptom.** A sum over `Embedding(padding_idx=0)`, on a batch trimmed to its longest sequence, was refused as mixing samples.
 

@@ -1,6 +1,6 @@
 # A use log from a backup repeated samples
 
-Case `b5_restored_use_log_repeats_samples`, found by an independent test of the order proof.
+Case `restored_use_log_repeats_samples`, found by an independent test of the order proof.
 
 **Symptom.** A client without ids got its state directory from a backup of step 1 at step 10, and its table came back partly reversed. 8 rows trained twice.
 

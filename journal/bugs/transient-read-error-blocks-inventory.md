@@ -1,6 +1,6 @@
 # A transient read error blocked the inventory
 
-Case `b5_transient_read_error_blocks_inventory`, found by an independent test of the order proof. No release has this bug.
+Case `transient_read_error_blocks_inventory`, found by an independent test of the order proof. No release has this bug.
 
 **Symptom.** One read in 3,000 timed out, and a client with 6,000 rows without ids never finished its inventory.
 

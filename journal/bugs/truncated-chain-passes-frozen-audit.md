@@ -1,6 +1,6 @@
 # With frozen client layers, the audit passed with a truncated chain
 
-Case `b2_truncated_chain_passes_frozen_audit`, found by an independent test of the audit.
+Case `truncated_chain_passes_frozen_audit`, found by an independent test of the audit.
 
 **Symptom.** A client's chain was cut from 81 to 60 links in a run with a row store, and `gpsl audit` passed.
 

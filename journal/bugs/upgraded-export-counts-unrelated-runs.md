@@ -1,6 +1,6 @@
 # After an upgrade, an export's evaluation counted unrelated runs
 
-Case `b2_upgraded_export_counts_unrelated_runs`, found by an independent test of the fix in [evaluation-ignores-lineage.md](evaluation-ignores-lineage.md), which had caused it.
+Case `upgraded_export_counts_unrelated_runs`, found by an independent test of the fix in [evaluation-ignores-lineage.md](evaluation-ignores-lineage.md), which had caused it.
 
 **Symptom.** 0.5.0 trained two runs from random weights, with `is_held_out`. After the upgrade, `gpsl evaluate` of the first one's export skipped all 80 untrained samples.
 
