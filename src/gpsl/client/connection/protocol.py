@@ -64,7 +64,7 @@ Computation = Generator[wire.ClientMessage | None, None, wire.ClientMessage | No
 
 _CONTROL_PRIORITY = Priority(-1, False)
 EARLY_LOAD_PRIORITY = Priority(math.inf, False)
-_VALIDATION_PRIORITY = Priority(math.inf, True)
+VALIDATION_PRIORITY = Priority(math.inf, True)
 _RECHECK_PRIORITY = Priority(math.inf, False)
 _OVERDUE_RECHECK_PRIORITY = Priority(0, False)
 _STEP_MESSAGE_TYPES = {wire.ChainUpdate, wire.ForwardRequest, wire.BackwardRequest}
@@ -383,7 +383,7 @@ class ClientProtocol:
                     message.weights_version, hashlib.sha256(message.weights).digest()
                 )
                 self._schedule(
-                    _VALIDATION_PRIORITY,
+                    VALIDATION_PRIORITY,
                     self._run_validation(worker, message),
                     lambda: True,
                     message.is_paced,

@@ -3,8 +3,6 @@
 import asyncio
 import contextlib
 import hashlib
-import heapq
-import itertools
 import logging
 import math
 import random
@@ -21,8 +19,15 @@ import msgspec
 import torch
 
 from gpsl.client.chain_files import read_chain_heads
+from gpsl.client.connection.job_queue import JobQueue
 from gpsl.client.connection.load_reporter import LoadReporter, LoadTimer
-from gpsl.client.connection.protocol import EARLY_LOAD_PRIORITY, ClientProtocol, Priority, Worker
+from gpsl.client.connection.protocol import (
+    EARLY_LOAD_PRIORITY,
+    VALIDATION_PRIORITY,
+    ClientProtocol,
+    Priority,
+    Worker,
+)
 from gpsl.client.connection.replica_addresses import ReplicaAddresses
 from gpsl.client.datasets.sample_list import derive_salt
 from gpsl.client.package_store import PackageStore
@@ -76,8 +81,7 @@ class ComputeResources:
         self._device = device
         self._has_own_host = has_own_host
         self._engine: tuple[object, ClientEngine] | None = None
-        self._jobs: list[tuple[Priority, int, Iterator[None]]] = []
-        self._job_numbers = itertools.count()
+        self._jobs = JobQueue(time.monotonic)
         self.backlog_until = 0.0
         """The time until which received messages may have waited for a long slice: its end plus its
         duration."""
@@ -102,18 +106,13 @@ class ComputeResources:
     def schedule_job(self, priority: Priority, job: Iterator[None]) -> None:
         if not self._jobs:
             self._loop.call_soon(self._run_jobs)
-        heapq.heappush(self._jobs, (priority, next(self._job_numbers), job))
+        self._jobs.add_job(priority, job)
 
     def _run_jobs(self) -> None:
         """Run for one time slice, then let the event loop move frames and deliver more urgent requests."""
         started_at, slice_s = time.monotonic(), TIME_SLICE_S
         while (elapsed_s := time.monotonic() - started_at) < slice_s and self._jobs:
-            priority, _, job = self._jobs[0]
-            try:
-                next(job)
-            except StopIteration:
-                heapq.heappop(self._jobs)
-            if priority == EARLY_LOAD_PRIORITY:  # Any request that has arrived is more urgent.
+            if self._jobs.run_chunk() == EARLY_LOAD_PRIORITY:  # Any request that has arrived is more urgent.
                 slice_s = 0.0
         if elapsed_s > MIN_BLOCKING_SLICE_S:
             self.backlog_until = started_at + 2 * elapsed_s
@@ -243,7 +242,8 @@ class ClientRunner:
                 )
 
     def schedule_job(self, priority: Priority, job: Iterator[None]) -> None:
-        job = self._defer_upload(priority, job) if priority.is_upload else job
+        if priority.is_upload and priority != VALIDATION_PRIORITY:  # Uploads may never leave the link idle.
+            job = self._defer_upload(priority, job)
         self._resources.schedule_job(priority, self._run_until_stopped(job))
 
     def _run_until_stopped(self, job: Iterator[None]) -> Iterator[None]:
