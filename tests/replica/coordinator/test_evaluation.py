@@ -99,6 +99,52 @@ def test_timeout_continues_after_the_off_hours():
     assert finish_evaluation(leader, evaluation).missing_clients == [1]
 
 
+def pass_off_hours(leader, evaluation, duration_s):
+    """Client 1 is outside its hours for `duration_s`."""
+    evaluation.handle_tick([])
+    leader.now += duration_s
+    evaluation.handle_tick([1])
+
+
+@pytest.mark.parametrize("is_stopped", [False, True])
+def test_final_evaluation_awaits_the_hours_of_a_client_unless_the_run_is_stopped(is_stopped):
+    leader = Leader(depth=1)
+    run = leader.run
+    run.settings = replace(run.settings, training=replace(run.settings.training, max_steps=0))
+    evaluation = Evaluation(7, run, run.latest_checkpoint, leader, leader.sessions)
+    evaluation.handle_trainer_reply(trainer.EvaluationBegun(7, memoryview(leader.weights)))
+    send_reply(evaluation, 0)
+    leader.now = DISCONNECTED_TIMEOUT_S - 1
+    pass_off_hours(leader, evaluation, 40_000)
+    run.is_stopped = is_stopped
+    pass_off_hours(leader, evaluation, 1)
+    leader.now += DISCONNECTED_TIMEOUT_S - 0.5
+    assert (finish_evaluation(leader, evaluation) is not None) is is_stopped
+    leader.now += 1
+    assert finish_evaluation(leader, evaluation).missing_clients == [1]
+
+
+def test_timeout_accumulates_over_the_periods_of_a_client():
+    leader = Leader(depth=1)
+    evaluation = Evaluation(7, leader.run, leader.run.latest_checkpoint, leader, leader.sessions)
+    evaluation.handle_trainer_reply(trainer.EvaluationBegun(7, memoryview(leader.weights)))
+    send_reply(evaluation, 0)
+    for _ in range(3):
+        pass_off_hours(leader, evaluation, 40_000)
+        assert finish_evaluation(leader, evaluation) is None
+        leader.now += 0.4 * leader.run.settings.cluster.departure_timeout_s
+    assert finish_evaluation(leader, evaluation).missing_clients == [1]
+
+
+def test_hours_of_a_client_suspend_the_timeout_of_its_burst():
+    leader, evaluation = begin_required_evaluation()
+    assert send_reply(evaluation, 1, unreadable_count=20).is_outage
+    pass_off_hours(leader, evaluation, 40_000)
+    assert send_reply(evaluation, 1, unreadable_count=20).is_outage
+    leader.now += leader.run.settings.cluster.departure_timeout_s
+    assert send_reply(evaluation, 1, unreadable_count=20) is None
+
+
 def begin_required_evaluation():
     """Return the leader and an evaluation that client 0 has completed."""
     leader = Leader(depth=1)

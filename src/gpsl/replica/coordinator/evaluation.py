@@ -12,6 +12,7 @@ As in training, a burst of unreadable samples may be an outage of the client's s
 repeats the request until `departure_timeout_s` has passed. So may an empty validation set of a client that
 had one, which the result then lists as missing. No timeout runs while the run is paused.
 Outside the run's hours, it keeps its replies and its timers, and sends clients no request.
+A client outside its own hours is awaited, unless the run was stopped.
 
 A client skips the samples that may have been trained on, and reports their count. If it skips all that are
 readable, it is missing at once, and the result is not partial: a repetition would skip them again.
@@ -22,7 +23,7 @@ can be pooled, so once all clients have replied, those that deviate from the sel
 
 import hashlib
 from collections import Counter
-from collections.abc import Callable, Iterator, Set
+from collections.abc import Callable, Iterable, Iterator, Set
 
 import msgspec
 
@@ -37,6 +38,7 @@ from gpsl.protocol.client_messages import (
 )
 from gpsl.replica.coordinator.environment import Environment
 from gpsl.replica.coordinator.epoch.inventory import build_split_context
+from gpsl.replica.coordinator.evaluation_timers import EvaluationTimers
 from gpsl.replica.coordinator.membership.drop_guard import ALLOWED_UNREADABLE_SAMPLES
 from gpsl.replica.coordinator.membership.sessions import Sessions
 from gpsl.replica.coordinator.membership.transfer_attempts import TransferAttempts
@@ -75,7 +77,8 @@ class Evaluation:
         self._environment = environment
         self._sessions = sessions
         self._layout = run.initialization.layout
-        self.started_at = self._last_progress_at = environment.get_time()
+        self.started_at = environment.get_time()
+        self._timers = EvaluationTimers(environment.get_time)
         members = [client for client, allocation in enumerate(run.epoch.allocations) if allocation]
         self._initial_departures = set(run.departures)
         self._next_rows = dict.fromkeys([*members, *run.departures], 0)  # A departed one may be admitted.
@@ -86,7 +89,6 @@ class Evaluation:
         self._pooled_label_type: RowType | None = None
         self._discarded_clients: set[int] = set()
         """The trainer must not pool their rows until new ones replace them."""
-        self._burst_start_times: dict[int, float] = {}
         self._unreadable_counts: Counter[int] = Counter()
         self._skipped_counts: Counter[int] = Counter()
         self._skip_reasons: dict[int, str] = {}
@@ -107,8 +109,6 @@ class Evaluation:
         self._reader, self._allows_disk = reader, allows_disk
         self._is_revoked = is_revoked
         self._transfers = TransferAttempts()
-        self._suspended_at: float | None = None
-        self._suspended_s = 0.0
         self._weights_digest = b""
         self._stored_uploads: dict[int, ValidationUpload] = {}
         """By client, the upload from which its replies are read."""
@@ -130,10 +130,10 @@ class Evaluation:
         return min(timeout_s, MAX_STOPPED_TIMEOUT_S) if self._run.is_stopped else timeout_s
 
     def set_suspended(self, is_suspended: bool) -> None:
-        now = self._environment.get_time()
-        if self._suspended_at is not None:
-            self._suspended_s += now - self._suspended_at
-        self._suspended_at = now if is_suspended else None
+        self._timers.set_suspended(is_suspended)
+
+    def handle_tick(self, off_hours_clients: Iterable[int]) -> None:
+        self._timers.exclude_off_hours(filter(self._is_expected_back, off_hours_clients))
 
     def get_awaited_clients(self) -> set[int]:
         """Return the clients that owe a reply."""
@@ -174,7 +174,7 @@ class Evaluation:
 
     def record_transfer(self, client: int) -> None:
         if self._is_awaited(client) and self._transfers.record_transfer(client):
-            self._last_progress_at = self._get_time()
+            self._timers.record_progress()
 
     def expects_reply(self, client: int, reply: ValidationReply) -> bool:
         return client not in self._stored_uploads and self._is_next_reply(client, reply)
@@ -197,10 +197,10 @@ class Evaluation:
         else:
             problem = self._check_burst(client, unreadable_count)
         if problem:
-            self._failure_times[client] = self._get_time()
+            self._failure_times[client] = self._timers.get_time()
             return problem
         self._failure_times.pop(client, None)
-        self._last_progress_at = self._get_time()
+        self._timers.record_progress()
         self._transfers.record_reply(client)
         self._next_rows[client] += max_rows
         self._total_rows[client] = reply.total_rows
@@ -238,7 +238,7 @@ class Evaluation:
         """Return the result once there is one."""
         if reply.evaluation_id != self.evaluation_id:
             return None
-        self._last_progress_at = self._get_time()
+        self._timers.record_progress()
         match reply:
             case trainer.EvaluationBegun():
                 self._weights = reply.weights
@@ -286,11 +286,11 @@ class Evaluation:
         if self._weights is None or self._is_finishing:
             return {}
         if self._run.is_paused and not self._run.is_finished:
-            self._last_progress_at = self._get_time()
-            self._burst_start_times.clear()
+            self._timers.record_progress()
+            self._timers.outage_start_times.clear()
         if self._queued_clients and self._is_expired():  # Only the clients with a request have timed out.
-            self._last_progress_at = self._get_time()
-            self._failure_times |= dict.fromkeys(self.get_awaited_clients(), self._last_progress_at)
+            self._timers.record_progress()
+            self._failure_times |= dict.fromkeys(self.get_awaited_clients(), self._timers.get_time())
         while self._queued_clients and self._has_request_capacity():
             self.request_rows(min(self._queued_clients))
         self._retry_stored_replies()
@@ -317,11 +317,6 @@ class Evaluation:
             )
         return problems
 
-    def _get_time(self) -> float:
-        """Return the time without the suspensions."""
-        now = self._environment.get_time() if self._suspended_at is None else self._suspended_at
-        return now - self._suspended_s
-
     def _is_complete(self) -> bool:
         return next(self._iterate_pending_clients(), None) is None or self._is_expired()
 
@@ -339,7 +334,7 @@ class Evaluation:
         }
         for client in problems:
             self._discard_rows(client)
-            self._failure_times[client] = self._get_time()
+            self._failure_times[client] = self._timers.get_time()
         return problems
 
     def _discard_rows(self, client: int) -> None:
@@ -356,7 +351,7 @@ class Evaluation:
 
     def _has_request_capacity(self) -> bool:
         assert self._weights is not None
-        if self._suspended_at is not None:
+        if self._timers.is_suspended:
             return False
         if not self._requests.has_capacity(len(self._requested_clients), self._weights):
             clients = self._requested_clients - self._failure_times.keys()
@@ -380,7 +375,7 @@ class Evaluation:
         return upload is not None
 
     def _retry_stored_replies(self) -> None:
-        if self._run.validation_uploads and (now := self._get_time()) >= self._next_store_retry_at:
+        if self._run.validation_uploads and (now := self._timers.get_time()) >= self._next_store_retry_at:
             self._next_store_retry_at = now + STORE_RETRY_INTERVAL_S
             for client in sorted(self.get_awaited_clients() - self._stored_uploads.keys()):
                 if client not in self._sessions:
@@ -407,23 +402,25 @@ class Evaluation:
         return (c for c in self._next_rows if c not in departed_clients and c not in failed_clients)
 
     def _is_expired(self) -> bool:
-        if self.is_required:
-            return False
-        idle_s = self._get_time() - self._last_progress_at
-        return idle_s > self._timeout_s or (
-            idle_s > DISCONNECTED_TIMEOUT_S and not any(map(self._may_reply, self._iterate_pending_clients()))
+        return not self.is_required and all(map(self._has_timed_out, self._iterate_pending_clients()))
+
+    def _has_timed_out(self, client: int) -> bool:
+        return self._timers.get_idle_s(client) > self._timeout_s or (
+            self._timers.get_continuous_idle_s(client) > DISCONNECTED_TIMEOUT_S
+            and not self._may_reply(client)
         )
+
+    def _is_expected_back(self, client: int) -> bool:
+        return not (self._run.is_stopped or client in self._run.departures or self._is_revoked(client))
 
     def _may_reply(self, client: int) -> bool:
         """With a row store, a client is offline for hours by design, so only an operator ends that wait."""
         run = self._run
-        has_ended = run.is_stopped or (run.is_finished and not run.settings.training.max_prefetch_bytes)
-        return client in self._sessions or not (
-            has_ended or client in run.departures or self._is_revoked(client)
-        )
+        has_ended = run.is_finished and not run.settings.training.max_prefetch_bytes
+        return client in self._sessions or (self._is_expected_back(client) and not has_ended)
 
     def _repeat_failed_requests(self) -> None:
-        now, interval_s = self._get_time(), get_heartbeat_interval_s(self._timeout_s)
+        now, interval_s = self._timers.get_time(), get_heartbeat_interval_s(self._timeout_s)
         for client in [c for c, failed_at in self._failure_times.items() if now >= failed_at + interval_s]:
             del self._failure_times[client]
             self.request_rows(client)
@@ -452,7 +449,7 @@ class Evaluation:
         previous_count = self._run.evaluation.unreadable_samples.get(client, 0) if self._run.evaluation else 0
         new_count = self._unreadable_counts[client] + unreadable_count - previous_count
         if not self.is_required or new_count <= ALLOWED_UNREADABLE_SAMPLES:
-            self._burst_start_times.pop(client, None)
+            self._timers.outage_start_times.pop(client, None)
             return None
         if self._has_outage_expired(client):
             return None
@@ -467,8 +464,7 @@ class Evaluation:
         return None
 
     def _has_outage_expired(self, client: int) -> bool:
-        now = self._get_time()
-        return now >= self._burst_start_times.setdefault(client, now) + self._timeout_s
+        return self._timers.measure_outage_s(client) >= self._timeout_s
 
     def _describe_empty_result(self, result: RecordEvaluation) -> str:
         if not result.sample_count and (clients := self._select_counts(self._skipped_counts, result)):

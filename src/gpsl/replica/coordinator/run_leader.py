@@ -17,7 +17,7 @@ from gpsl.replica.coordinator.background_proposals import BackgroundProposals
 from gpsl.replica.coordinator.environment import Environment, broadcast_command
 from gpsl.replica.coordinator.epoch.blocks import propose_blocks
 from gpsl.replica.coordinator.epoch.opener import EpochOpener
-from gpsl.replica.coordinator.evaluation import Evaluation, select_checkpoint
+from gpsl.replica.coordinator.evaluation import Evaluation, find_unevaluated_checkpoint, select_checkpoint
 from gpsl.replica.coordinator.membership.admissions import Admissions
 from gpsl.replica.coordinator.membership.deferrals import Deferrals
 from gpsl.replica.coordinator.membership.departures import Membership
@@ -233,6 +233,8 @@ class RunLeader:
         if self._hours.find_next_start(self.environment.get_wall_time()) != self.resumes_at:
             self.changes.submit_change(self._apply_training_hours, is_from_operator=True)
         self.changes.handle_tick()
+        if self.evaluation:
+            self.evaluation.handle_tick(self.membership.timers.suspended_clients)
         evaluation = self._get_blocking_evaluation()
         evaluation_clients = evaluation.get_awaited_clients() if evaluation else set()
         self.changes.seals.update_guarded_loss(self.pipeline, self.membership.timers, evaluation_clients)
@@ -328,6 +330,8 @@ class RunLeader:
         self.activity.set_training(phase is not LeaderPhase.IDLE)
         if not self.resumes_at:
             self._advance_evaluation()
+        elif self.run.is_stopped:
+            self._release_queue()
 
     def _describe_model_mismatch(self) -> str:
         run = self.run
@@ -372,6 +376,19 @@ class RunLeader:
             if evaluation and (run.is_finished or (evaluation.is_required and not run.is_paused))
             else None
         )
+
+    def _release_queue(self) -> None:
+        """Outside its hours, a stopped run gives up its evaluation once the next run may train."""
+        queued_runs = self.proposer.proposed.queued_runs
+        if not (queued_runs and self._prepared.has_validation and self.proposer.is_idle):
+            return
+        cluster, now = queued_runs[0].settings.cluster, self.environment.get_wall_time()
+        if (checkpoint := find_unevaluated_checkpoint(self.run)) and not TrainingHours(
+            cluster.training_hours, cluster.time_zone
+        ).find_next_start(now):
+            self.evaluation = None
+            error = "the run was stopped, and the next one was due outside this run's training_hours"
+            self.proposer.propose(commands.RecordEvaluation(checkpoint.step, 0, {}, [], [], error))
 
     def _advance_evaluation(self) -> None:
         run, now = self.run, self.environment.get_time()

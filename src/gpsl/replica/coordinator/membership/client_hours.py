@@ -4,10 +4,13 @@ Rules:
 - A client's timers are suspended outside its hours.
 - A run that needs its clients at the same time cannot start or resume if their hours and its own never
   overlap. It pauses if that becomes known only later.
+- Any other run needs each client within the run's hours. It cannot start if the two never overlap, and pauses
+  once it waits for such a client.
 """
 
 import functools
 import logging
+from collections.abc import Container
 from datetime import datetime
 
 from gpsl.errors import ConfigurationError, GpslError
@@ -47,11 +50,14 @@ class ClientHours:
             starts = {key: _parse_hours(key).find_next_start(now) for key in set(keys.values())}
             self._next_starts = {client: start for client, key in keys.items() if (start := starts[key])}
             self._updated_second = now
-            if (
-                not (run.is_paused or run.is_finished)
-                and _needs_clients_together(run, has_trainable_client_layers)
-                and (problem := _describe_disjoint_hours(state, run, run.settings.cluster, now))
-            ):
+            if run.is_paused or run.is_finished:
+                problem = ""
+            elif _needs_clients_together(run, has_trainable_client_layers):
+                problem = _describe_disjoint_hours(state, run, run.settings.cluster, now)
+            else:
+                clients = leader.find_awaited_clients()[0] - run.departures.keys()
+                problem = _describe_unreachable_clients(state, clients, run.settings.cluster, now)
+            if problem:
                 leader.fail_run(f"{problem}. Change the hours, or drop clients")
         leader.membership.timers.suspended_clients = self._next_starts.keys()
 
@@ -61,12 +67,16 @@ def check_requested_hours(request: api.ChangeRequest, state: ClusterState, now: 
     run = state.run if state.run and not state.run.is_finished else None
     remedy = "drop clients"
     if isinstance(request, api.StartRun):
-        if request.pause_step == 0 or request.settings.is_evaluation:
+        if request.pause_step == 0:
             return
-        if request.settings.training.max_prefetch_bytes:
-            return  # Only the leader's Task shows whether the client layers are frozen.
         run, cluster = None, request.settings.cluster
         remedy = "start the run with --pause-at 0 and drop clients"
+        # Only the leader's Task shows whether the client layers are frozen.
+        if request.settings.training.max_prefetch_bytes or request.settings.is_evaluation:
+            if problem := _describe_unreachable_clients(state, range(len(state.clients)), cluster, now):
+                alternative = "" if request.settings.is_evaluation else f", or {remedy}"
+                raise GpslError(f"{problem}. Change the hours{alternative}")
+            return
     elif run is None or not _needs_clients_together(run, False):
         return
     elif isinstance(request, api.ChangeSettings) and not run.is_paused:
@@ -105,13 +115,31 @@ def _describe_disjoint_hours(
     keys = frozenset({*names, (cluster.training_hours, cluster.time_zone)})
     if not names or _have_overlap(keys, int(now) // 3600):
         return ""
+    return f"each step needs its clients together, but {_format_disjoint_hours(names, cluster)}"
+
+
+def _describe_unreachable_clients(
+    state: ClusterState, clients: Container[int], cluster: ClusterSettings, now: float
+) -> str:
+    """Return "" if the hours of `cluster` overlap with those of each of `clients`."""
+    run_key = cluster.training_hours, cluster.time_zone
+    names = {
+        key: state.clients[client].name
+        for client, key in (_get_client_keys(state) if cluster.training_hours else {}).items()
+        if client in clients
+        and state.clients[client].serials
+        and not _have_overlap(frozenset({key, run_key}), int(now) // 3600)
+    }
+    if not names:
+        return ""
+    return f"the run needs each client within its own hours, but {_format_disjoint_hours(names, cluster)}"
+
+
+def _format_disjoint_hours(names: dict[_HoursKey, str], cluster: ClusterSettings) -> str:
     examples = [f"{name!r} has {text} in {zone}" for (text, zone), name in names.items()][:MAX_NAMED_CLIENTS]
-    examples += [f"the run has {cluster.training_hours} in {cluster.time_zone}"] * bool(
-        cluster.training_hours
-    )
-    return (
-        f"each step needs its clients together, but the training_hours never overlap: {'; '.join(examples)}"
-    )
+    if cluster.training_hours:
+        examples.append(f"the run has {cluster.training_hours} in {cluster.time_zone}")
+    return f"the training_hours never overlap: {'; '.join(examples)}"
 
 
 def _get_client_keys(state: ClusterState) -> dict[int, _HoursKey]:
@@ -122,7 +150,7 @@ def _get_client_keys(state: ClusterState) -> dict[int, _HoursKey]:
     }
 
 
-@functools.lru_cache(1)
+@functools.lru_cache(4096)
 def _have_overlap(keys: frozenset[_HoursKey], unix_hour: int) -> bool:
     return have_overlap(list(map(_parse_hours, keys)), unix_hour * 3600)
 
