@@ -2,6 +2,7 @@
 
 import errno
 import os
+import shutil
 import resource
 from unittest import mock
 
@@ -29,6 +30,17 @@ def test_links_are_written_in_order_once_there_is_space(tmp_path):
     assert writer.problem == ""
     assert ChainFile(files.get_chain_path(b"first")).read_links(0, 3) == links[0] + links[1]
     assert ChainFile(files.get_chain_path(b"second")).read_links(0, 3) == links[2]
+
+
+def test_deleted_chains_directory_is_created_for_the_next_run(tmp_path):
+    files = ReplicaFiles(tmp_path)
+    files.chains_directory.mkdir()
+    writer, link = ChainWriter(files), bytes([1]) * LINK_BYTES
+    writer.write_links(b"first", 0, link)
+    shutil.rmtree(files.chains_directory)
+    writer.write_links(b"second", 0, link)
+    assert writer.problem == ""
+    assert ChainFile(files.get_chain_path(b"second")).read_links(0, 1) == link
 
 
 @pytest.mark.slow

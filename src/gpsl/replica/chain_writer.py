@@ -10,6 +10,7 @@ from gpsl.consensus.log_segments import CorruptLogError
 from gpsl.errors import GpslError
 from gpsl.ledger.chain import ChainError, ChainFile
 from gpsl.ledger.replica_files import ReplicaFiles
+from gpsl.storage.files import create_directory
 
 logger = logging.getLogger(__name__)
 
@@ -52,6 +53,7 @@ class ChainWriter:
             while self._writes:
                 run_id, first_index, links = self._writes[0]
                 if self._chain is None or self._chain[0] != run_id:
+                    create_directory(self._files.chains_directory, 0o700)
                     self._chain = run_id, ChainFile(self._files.get_chain_path(run_id), is_writable=True)
                 self._chain[1].write_links(first_index, links)
                 self._writes.popleft()
