@@ -25,7 +25,7 @@ from gpsl.release import FIRST_RELEASE, RELEASE, describe_mismatch
 from gpsl.transport.connection import Connection
 from gpsl.transport.dialing import Connector
 from gpsl.transport.framing import FrameError, Message, encode_frames
-from gpsl.transport.listening import open_listeners
+from gpsl.transport.listening import ConnectionAcceptor, open_listeners
 from gpsl.transport.silence import SilenceTimer
 from gpsl.transport.tls import Credentials, build_client_context, build_server_context, get_peer_identity
 
@@ -92,14 +92,12 @@ class PeerNetwork:
         self._peer_ids: dict[Connection, int] = {}
         self._iteration_bytes = 0
         self._recent_refusals: deque[str] = deque(maxlen=MAX_RECENT_REFUSALS)
-        self._servers: list[asyncio.Server] = []
+        self._servers: list[ConnectionAcceptor] = []
         self._dialers: dict[int, list[asyncio.Task[None]]] = {}
 
     async def start(self, listen_address: tuple[str, int]) -> None:
         for listener in open_listeners(*listen_address):
-            server = await self._loop.create_server(
-                lambda: self._build_connection(None), sock=listener, ssl=self._server_context
-            )
+            server = ConnectionAcceptor(listener, lambda: self._build_connection(None), self._server_context)
             self._servers.append(server)
 
     def set_replicas(self, committed: ReplicaSet, latest: ReplicaSet) -> None:

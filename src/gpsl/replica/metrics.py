@@ -17,6 +17,7 @@ from prometheus_client.registry import Collector
 
 from gpsl.errors import ConfigurationError
 from gpsl.protocol.operator_messages import ReplicaStatus, SlowClient
+from gpsl.transport.listening import DescriptorReserve
 
 logger = logging.getLogger(__name__)
 
@@ -47,6 +48,11 @@ class _MetricsServer(ThreadingMixIn, WSGIServer):
     def __init__(self, host: str, port: int) -> None:
         self.address_family = socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)[0][0]
         super().__init__((host, port), _RequestHandler)
+        self._reserve = DescriptorReserve()
+
+    def verify_request(self, request: object, client_address: object) -> bool:
+        assert isinstance(request, socket.socket)
+        return self._reserve.allows_connection(request)
 
     def handle_error(self, request: object, client_address: object) -> None:
         if not isinstance(sys.exception(), OSError):  # A reset or a timeout concerns only the peer.

@@ -37,7 +37,7 @@ from gpsl.transport.connection import Connection, attach_local_socket
 from gpsl.transport.framing import MAX_FRAME_BYTES, FrameError
 from gpsl.transport.heartbeat import HeartbeatTimer
 from gpsl.transport.key_agreement import is_valid_masking_key
-from gpsl.transport.listening import LISTEN_BACKLOG
+from gpsl.transport.listening import ConnectionAcceptor
 from gpsl.transport.shared_buffer import BufferChannel
 from gpsl.transport.tls import (
     Credentials,
@@ -105,12 +105,11 @@ async def serve_gateway(config: GatewayConfig, coordinator_socket: socket.socket
     context = build_server_context(credentials)
     budget = CpuBudget()
     servers = [
-        await loop.create_server(
+        ConnectionAcceptor(
+            socket.socket(fileno=descriptor),
             lambda: TlsServerStream(
                 context, _accept_connection(gateway, events.add_event, files, budget, signer.authority)
             ),
-            sock=socket.socket(fileno=descriptor),
-            backlog=LISTEN_BACKLOG,
         )
         for descriptor in config.listener_descriptors
     ]

@@ -35,8 +35,8 @@ class WindowFiller:
             return
         if not all(blocks):
             sources = np.repeat(range(len(command.sources)), [s.stop - s.start for s in command.sources])
-            damaged_sources = np.unique(sources[[not block for block in blocks]])
-            self._emit(RowsFilled(fill_id, 0, [], damaged_sources.tolist()))
+            damaged_sources = set(sources[[not block for block in blocks]].tolist())
+            self._emit(RowsFilled(fill_id, 0, [], sorted(damaged_sources)))
             return
         row_indices, offsets, clients = np.frombuffer(command.rows, INDEX_DTYPE).reshape(3, -1)
         row_dtype = get_block_format(command.span.shape.layout).row_dtype
