@@ -2,8 +2,8 @@
 
 import errno
 import os
-import shutil
 import resource
+import shutil
 from unittest import mock
 
 import psutil
