@@ -82,6 +82,29 @@ def test_groups_that_are_added_after_training_exclude_the_trained_ones(tmp_path,
     assert evaluate_weights(clinic, split, 0) == list(range(145, 160))
 
 
+@pytest.mark.parametrize("next_action", ["epoch", "final evaluation", "export"])
+@pytest.mark.parametrize("is_moved", [False, True])
+def test_corrected_patient_id_excludes_the_other_samples_of_its_patient(tmp_path, next_action, is_moved):
+    """Sample 45 trains without a patient, and then gets that of sample 145."""
+    clinic, training, validation = (
+        Clinic(tmp_path),
+        create_patients(range(46)),
+        create_patients(range(145, 160)),
+    )
+    training.sample_groups[45] = None
+    if not is_moved:  # Two records of one patient are merged instead.
+        validation.sample_groups[0], training = "other patient", create_patients(range(46))
+    assert clinic.run_epoch(training, validation) == list(range(145, 160))
+    split = create_patients(range(46 - is_moved)), create_patients([*[45] * is_moved, *range(145, 160)])
+    if next_action == "export":
+        assert evaluate_weights(clinic, split, 0) == list(range(146, 160))
+    elif next_action == "final evaluation":
+        assert clinic.run_evaluation(*split) == list(range(146, 160))
+    else:
+        assert clinic.run_epoch(*split) == clinic.run_evaluation(step=1) == list(range(146, 160))
+        assert clinic.run_epoch(create_patients(range(45)), create_patients(range(145, 160)))[0] == 146
+
+
 SPLITS = OVERLAPS | {
     "patients": lambda: (create_patients(range(45)), create_patients(range(140, 160))),
     "parts": lambda: gpsl.split_dataset(create_samples(range(50)) + create_samples(range(50, 99)), 0.3),

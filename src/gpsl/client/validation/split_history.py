@@ -5,6 +5,7 @@ must leave the training data, whatever its keys are before and after. So a listi
 - it is not a training sample now, and no training list has had its key or its group, and
 - every training key that has appeared since its last admission is still there. For a new key that means all.
 The second rule is waived where the content of each removed sample is known, and is compared instead.
+A group may be assigned after its samples have trained. That withdraws the admissions of its other samples.
 """
 
 import math
@@ -39,6 +40,8 @@ class SplitHistory(msgspec.Struct, frozen=True):
     problem: SkipCause | None = None
     has_all_pixels: bool = True
     """Whether `TrainedImages` has covered all generations."""
+    encoded_listed_groups: bytes = b""
+    """`_combine_groups` of the validation rows of the last generation. Format 1 lacks it."""
 
     @classmethod
     def from_unknown_past(cls, training: SampleIds | None) -> Self:
@@ -89,7 +92,7 @@ class SplitHistory(msgspec.Struct, frozen=True):
     def add_listing(self, listing: SplitListing, step: int) -> Self:
         generation, keys, groups = len(self.steps), listing.validation.keys, listing.training_groups
         is_admitted = self._find_admissible(listing) & ~listing.is_overlapping
-        return replace(
+        history = replace(
             self,
             steps=(*self.steps, step),
             encoded_trained=_merge_rows(self._trained, _build_trained_rows(listing.training, generation)),
@@ -98,7 +101,9 @@ class SplitHistory(msgspec.Struct, frozen=True):
             encoded_listed_keys=keys.tobytes(),
             kind=listing.kind if listing.validation_reader else self.kind,
             problem=listing.problem if listing.validation_reader else None,
+            encoded_listed_groups=_combine_groups(keys, listing.validation_groups).tobytes(),
         )
+        return history._withdraw_trained_groups(listing)
 
     def add_past_admissions(self, keys: Array) -> Self:
         """`keys` are known to be untrained in the first generation, that of `from_unknown_past`."""
@@ -112,11 +117,45 @@ class SplitHistory(msgspec.Struct, frozen=True):
     def has_listed(self, keys: Array) -> bool:
         return bool(np.isin(keys, np.frombuffer(self.encoded_listed_keys, "<u8")).all())
 
+    def has_listed_groups(self, keys: Array, groups: Array) -> bool:
+        return bool(
+            np.isin(_combine_groups(keys, groups), np.frombuffer(self.encoded_listed_groups, "<u8")).all()
+        )
+
     def has_only_grown(self, training: SampleIds) -> bool:
         return not len(self._list_removed(training))
 
     def _list_removed(self, training: SampleIds) -> Array:
         return self._trained[~np.isin(self._trained["key"], training.keys)]
+
+    def _find_group_generations(self, listing: SplitListing) -> Array:
+        """Return, for each validation row, the first generation that had a present member of its group.
+
+        The member may be in either dataset now. The value is inf if no member has been a training sample.
+        """
+        keys, groups = listing.validation.keys, listing.validation_groups
+        if not groups.any() or not len(trained := self._trained):
+            return np.full(len(keys), math.inf)
+        if listing.has_training_row_keys:
+            keys, groups = np.append(keys, listing.training.keys), np.append(groups, listing.training_groups)
+        rows = trained[np.searchsorted(trained["key"], keys).clip(max=len(trained) - 1)]
+        is_trained = (rows["key"] == keys) & (keys != UNREADABLE_KEY) & (groups != 0)
+        distinct_groups, group_indices = np.unique(groups, return_inverse=True)
+        generations = np.full(len(distinct_groups), math.inf)
+        np.minimum.at(generations, group_indices[is_trained], rows["generation"][is_trained])
+        return generations[group_indices[: len(listing.validation.keys)]]
+
+    def _withdraw_trained_groups(self, listing: SplitListing) -> Self:
+        generations = self._find_group_generations(listing)
+        if not (is_trained := np.isfinite(generations)).any():
+            return self
+        keys, admitted = listing.validation.keys[is_trained], self._admitted.copy()
+        _, rows, indices = np.intersect1d(admitted["key"], keys, return_indices=True)
+        admitted["generation"][rows] = np.minimum(
+            admitted["generation"][rows], generations[is_trained][indices] - 1
+        )
+        groups = np.union1d(self._trained_groups, listing.validation_groups[is_trained])
+        return replace(self, encoded_admitted=admitted.tobytes(), encoded_groups=groups.tobytes())
 
     def _find_admissible(self, listing: SplitListing) -> Array:
         """Return the mask of the validation rows of `listing` that no generation so far has trained on."""
@@ -124,6 +163,7 @@ class SplitHistory(msgspec.Struct, frozen=True):
         is_trained = np.isin(listing.training.keys, self._trained["key"])
         present_groups = listing.select_training_groups(is_trained)  # They may be newer than the training.
         is_admissible &= ~listing.find_shared_groups(np.append(self._trained_groups, present_groups))
+        is_admissible &= np.isinf(self._find_group_generations(listing))
         if len(is_trained) and is_trained.all():
             is_admissible &= ~listing.is_overlapping  # An overlap of indices shows in no key.
         return is_admissible
@@ -161,6 +201,12 @@ def _build_admitted_rows(keys: Array, generation: int) -> Array:
     rows = np.empty(len(keys), _ADMITTED_DTYPE)
     rows["key"], rows["generation"] = keys, generation
     return rows
+
+
+def _combine_groups(keys: Array, groups: Array) -> Array:
+    """Return a hash of the key and the group of each row that has a group."""
+    hashes: Array = (keys + groups)[groups != 0]
+    return hashes
 
 
 def _merge_rows(*parts: Array) -> bytes:

@@ -70,14 +70,19 @@ class SplitListing:
     def is_held_out(self) -> bool:
         return self.validation_reader is not None and is_held_out(self.validation_reader.dataset)
 
+    @property
+    def has_training_row_keys(self) -> bool:
+        return self.kind != "base_indices" and len(self.training.keys) == len(self.training_groups)
+
     def find_shared_groups(self, groups: Array) -> Array:
         """Return the mask of the validation rows whose group is in `groups`."""
         return np.isin(self.validation_groups, groups[groups != 0])
 
     def select_training_groups(self, key_mask: Array) -> Array:
         """Return the groups of the rows that `key_mask` selects in `training`, or all if a row has no key."""
-        has_row_keys = self.kind != "base_indices" and len(key_mask) == len(self.training_groups)
-        return self.training_groups[key_mask if has_row_keys else slice(None if key_mask.any() else 0)]
+        return self.training_groups[
+            key_mask if self.has_training_row_keys else slice(None if key_mask.any() else 0)
+        ]
 
 
 def list_split(

@@ -10,6 +10,7 @@ from gpsl.client.datasets.sample_keys import (
     compute_input_keys,
     find_base,
     is_held_out,
+    list_group_keys,
     list_sample_ids,
 )
 from gpsl.client.datasets.sample_loader import SampleLoader
@@ -122,6 +123,9 @@ class ValidationFilter:
             history = history or self._store.build_current_history(dataset, self._context)
             has_ids = history.kind in ID_KINDS
             ids = list_sample_ids(self._source, dataset, history.kind == "base_ids") if has_ids else None
+            has_other_groups = ids and not history.has_listed_groups(ids.keys, list_group_keys(dataset))
+        if has_other_groups and not (is_current or self._is_history_current):
+            return self._set_history(None)
         self._history = None if history.kind == "declaration" else history
         self._id_keys = ids.keys if ids else None
         self._is_history_current |= is_current
