@@ -104,6 +104,28 @@ def test_batch_without_a_defined_loss_leaves_the_pooled_loss():
     assert run_evaluation([([1, 3], [1, 1]), ([5, 5], [-2, -2])]).metrics["loss"] == 1 + 2
 
 
+@pytest.mark.parametrize(("activation", "label"), [(9, -2), (torch.nan, -2), (9, -3)])
+def test_undefined_batch_loss_with_an_auxiliary_output_for_each_sample(monkeypatch, activation, label):
+    """The label -2 is ignored, and -3 is invalid."""
+
+    def forward(self, inputs):
+        self.penalty = inputs.flatten()
+        return self.penalty
+
+    def compute_loss(self, outputs, labels):
+        if labels.min() == -3:
+            raise ValueError
+        return (outputs + self.server.penalty)[labels >= 0].mean()
+
+    monkeypatch.setattr(Server, "forward", forward)
+    monkeypatch.setattr(RegressionTask, "compute_loss", compute_loss)
+    result = run_evaluation([([1, 3, activation], [1, 1, label]), ([5, 7], [1, 1])])
+    if label == -3:
+        assert (result.sample_count, result.missing_clients) == (2, [0])
+    else:
+        assert (result.sample_count, result.metrics.get("loss")) == (5, 8 if activation == 9 else None)
+
+
 def test_any_exception_of_a_task_is_reported(monkeypatch):
     monkeypatch.setattr(
         RegressionTask, "build_server_model", Mock(side_effect=type("CustomExit", (BaseException,), {}))

@@ -19,7 +19,7 @@ from gpsl.replica.trainer.evaluation.grouped_loss import (
     has_superlinear_memory,
 )
 from gpsl.replica.trainer.evaluation.output_check import OutputKind, Outputs
-from gpsl.replica.trainer.evaluation.validation_rows import Batch, ValidationRows
+from gpsl.replica.trainer.evaluation.validation_rows import Batch, ValidationRows, has_divergence
 
 MAX_PAIRWISE_SAMPLES = 16_384
 """An output with a float32 value for each pair of this many samples takes 1 GiB."""
@@ -122,12 +122,22 @@ class PooledMetrics:
                 leaves=[x[indices] if kind is OutputKind.ROWS else x for x, kind in pairs]
             )
 
-        if self._has_batch_term and not any(math.isnan(batch.loss) for batch in batches):
+        def average_losses() -> float:
             with contextlib.suppress(Exception):  # `compute_metrics` may read what the loss stores.
                 self._model.compute_loss(select_rows(slice(len(batches[0].labels))), batches[0].labels)
-            return _average_losses(batches), outputs
-        if (loss := self._compute_grouped_loss(select_rows, labels)) is None:
-            loss = self._model.compute_loss(select_rows(slice(None)), labels)
+            return _average_losses(batches)
+
+        undefined_batches = [batch for batch in batches if math.isnan(batch.loss)]
+        if self._has_batch_term and not undefined_batches:
+            return average_losses(), outputs
+        try:
+            if (loss := self._compute_grouped_loss(select_rows, labels)) is None:
+                loss = self._model.compute_loss(select_rows(slice(None)), labels)
+        except Exception:  # The model may store an auxiliary output, which has the rows of only one batch.
+            if not self._has_batch_term or any(batch.has_loss_error for batch in batches):
+                raise
+            loss = average_losses()
+            return math.nan if any(has_divergence(x.outputs) for x in undefined_batches) else loss, outputs
         # The pooled loss shows whether a batch's NaN is a divergence, or the result of ignored labels.
         if self._has_batch_term and math.isfinite(loss) and not math.isnan(mean := _average_losses(batches)):
             return mean, outputs

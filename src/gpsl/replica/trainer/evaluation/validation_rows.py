@@ -25,6 +25,8 @@ class Batch(NamedTuple):
     copy_count: int = 1
     extent: Extent = range(0)
     """Of the activations in the `ActivationStore`."""
+    has_loss_error: bool = False
+    """Whether `loss` is NaN because `Task.compute_loss` has raised."""
 
 
 @dataclass
@@ -64,8 +66,9 @@ class ValidationRows:
             outputs = self._model.run_forward_pass(rows, seed_key)
             stored.check.record_pass(outputs, len(rows))
             loss = self._compute_batch_loss(outputs, torch.cat([batch_labels] * copy_count))
+            extent = self.store.append_rows(content, allows_disk)
             batch = Batch(
-                outputs, batch_labels, loss, copy_count, self.store.append_rows(content, allows_disk)
+                outputs, batch_labels, math.nan if loss is None else loss, copy_count, extent, loss is None
             )
             stored.batches.append(batch)
             if len(batch_labels) > 1:
@@ -100,7 +103,7 @@ class ValidationRows:
     def _add_selection(self, stored: ClientRows, outputs: Outputs, labels: torch.Tensor) -> None:
         try:
             loss = self._model.compute_loss(outputs, labels)
-            if math.isnan(loss) and any(x is not None and x.isnan().any() for x in outputs.leaves):
+            if math.isnan(loss) and has_divergence(outputs):
                 loss = math.inf  # The mean omits a batch whose labels are all ignored, but no divergence.
             selection = self._model.task.select_metric_inputs(outputs.copy_tree(), labels.clone())
             if not (isinstance(selection, tuple | list) and len(selection) == 2):
@@ -156,8 +159,14 @@ class ValidationRows:
         if len(rows) > 2 or batches[0] is not batches[1]:
             self._check_permutation(check, rows, outputs, "first rows", replaces_rows=True)
 
-    def _compute_batch_loss(self, outputs: Outputs, labels: torch.Tensor) -> float:
+    def _compute_batch_loss(self, outputs: Outputs, labels: torch.Tensor) -> float | None:
         try:
             return self._model.compute_loss(outputs, labels)
         except Exception:  # The loss may be undefined for few rows. An error of all rows recurs when pooling.
-            return math.nan
+            return None
+
+
+def has_divergence(outputs: Outputs) -> bool:
+    """Return whether `outputs` explain a loss of NaN. A logit of -inf only masks a class."""
+    leaves = (x for x in outputs.leaves if x is not None and x.is_floating_point())
+    return any((x.isnan() | x.isposinf()).any() for x in leaves)
