@@ -70,7 +70,9 @@ def use_inline_pool(monkeypatch):
     monkeypatch.setattr(comparison, "WorkerPool", InlinePool)
 
 
-def evaluate_scores(name, client_rows, keyless_clients=(), task="ScoreTask", **config):
+def evaluate_scores(
+    name, client_rows, keyless_clients=(), task="ScoreTask", patient_size=1, labels=LABELS, **config
+):
     """`client_rows` has each client's indices of `SCORES[name]`. Return the run, with or without results."""
     settings = RunSettings(TrainingSettings(16, task=f"{__name__}:{task}"), task=config)
     layout = ClientEngine(settings, CPU).measure_layout(torch.zeros(2, 1), torch.zeros(2, 1))
@@ -79,8 +81,8 @@ def evaluate_scores(name, client_rows, keyless_clients=(), task="ScoreTask", **c
     evaluator, state = Evaluator(settings, engine.model, CPU), engine.encode_state()
     requests = [messages.BeginEvaluation(1, layout, b"", 1)]
     for client, rows in enumerate(map(list, client_rows)):
-        keys = b"".join(bytes([row % GROUP_COUNT]) + row.to_bytes(7) for row in rows)
-        tensors = encode_tensor(SCORES[name][rows]), encode_tensor(LABELS[rows])
+        keys = b"".join(bytes([row // patient_size % GROUP_COUNT]) + row.to_bytes(7) for row in rows)
+        tensors = encode_tensor(SCORES[name][rows]), encode_tensor(labels[rows])
         requests.append(
             messages.EvaluateRows(1, client, *tensors, None, True, keys * (client not in keyless_clients))
         )
@@ -141,3 +143,29 @@ def test_validation_samples_rank_the_clients_if_none_has_a_training_sample():
     for side in sides:
         side.run.max_sample_counts.clear()
     assert compare_evaluations(*sides).smallest_clients.clients == [2]
+
+
+@pytest.mark.parametrize("task", ["ScoreTask", "SelectingTask"])
+def test_samples_with_corrected_labels_are_omitted_and_counted(task):
+    labels = torch.cat([1 - LABELS[:40], LABELS[40:]])
+    first = evaluate_scores("b", [range(100), range(100, 300)], labels=labels)
+    result = compare_evaluations(first, evaluate_scores("b", [range(99, 9, -1), range(100, 300)], task=task))
+    assert (result.pooled.sample_count, result.relabeled_count) == (260, 30)
+    assert result.pooled.metrics["auroc_mean"].difference == 0
+    with pytest.raises(GpslError, match="all 40 common samples have other labels"):
+        compare_evaluations(first, evaluate_scores("b", [range(40)], task=task))
+
+
+def test_labels_of_different_sizes_are_not_compared(monkeypatch):
+    first = evaluate_scores("a", [range(50)])
+    monkeypatch.setattr(
+        SelectingTask, "select_metric_inputs", lambda _, x, y: (x["logits"].repeat(1, 2), y.repeat(1, 2))
+    )
+    result = compare_evaluations(first, evaluate_scores("b", [range(50)], task="SelectingTask"))
+    assert (result.pooled.sample_count, result.relabeled_count) == (50, None)
+
+
+@pytest.mark.parametrize("patient_sizes", [(1, 50), (50, 1)])
+def test_patients_of_either_run_decide_the_interval(patient_sizes):
+    runs = [evaluate_scores("a", [range(300)], patient_size=size) for size in patient_sizes]
+    assert compare_evaluations(*runs).pooled.metrics["auroc_mean"].interval is None

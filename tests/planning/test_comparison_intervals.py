@@ -77,4 +77,4 @@ def test_samples_are_paired_by_client_and_key_whatever_their_group():
     first = {0: encode_keys(1, 2), 1: encode_keys(5, 6, 6, 7, 9, 10, 10, group=3)}
     second = {1: encode_keys(7, 6, 8, 6, 9, 9, 10, 10, 10, group=4), 2: encode_keys(1, 2)}
     rows = sorted(zip(*(array.tolist() for array in pair_samples(first, second)), strict=True))
-    assert rows == [(3, 1, 1, 3), (4, 3, 1, 3), (5, 0, 1, 3)]
+    assert rows == [(3, 1, 1, 3, 4), (4, 3, 1, 3, 4), (5, 0, 1, 3, 4)]

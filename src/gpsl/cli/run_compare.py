@@ -63,6 +63,11 @@ def compare_runs(
     omitted_metrics = [name for name in metric_names if name not in comparison.pooled.metrics]
     for problem in comparison.task_problems:
         print_lines(f"note: only the default metrics are compared, because {problem}", to_stderr=True)
+    if comparison.relabeled_count is None:
+        print_lines(
+            "note: the two Tasks' labels differ in size, so samples with corrected labels are not detected",
+            to_stderr=True,
+        )
     if not comparison.pooled.metrics:
         raise GpslError(
             f"no metric is in both runs and reproducible on this host: {', '.join(omitted_metrics)}"
@@ -92,6 +97,7 @@ def compare_runs(
             "smallest_clients": describe_subset(comparison.smallest_clients),
             "omitted_clients": omitted_clients,
             "omitted_metrics": omitted_metrics,
+            "relabeled_sample_count": comparison.relabeled_count,
         }
     )
 
@@ -140,6 +146,8 @@ def _format_comparison(
         ]
         yield from format_table([["METRIC", "A", "B", "B - A", "95% INTERVAL"], *rows])
     yield from ("", INTERVAL_NOTE)
+    if comparison.relabeled_count:
+        yield f"{comparison.relabeled_count:,} samples are omitted, because their labels differ."
     if omitted_clients:
         examples = "; ".join(omitted_clients[:MAX_NAMED_CLIENTS])
         yield f"{len(omitted_clients):,} clients have no stored sample in both runs, such as: {examples}"

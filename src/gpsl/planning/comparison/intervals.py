@@ -50,6 +50,18 @@ def estimate_differences(first: Replicates, second: Replicates, sample_count: in
     return differences
 
 
+def select_widest_intervals(estimates: list[dict[str, Difference]]) -> dict[str, Difference]:
+    """`estimates` differ in their groups. Those that divide a patient give an interval that is too narrow."""
+
+    def get_upper_bound(difference: Difference) -> float:
+        return difference.interval[1] if difference.interval else math.inf
+
+    return {
+        name: max((other[name] for other in estimates if name in other), key=get_upper_bound)
+        for name in estimates[0]
+    }
+
+
 def _compute_margin(difference: float, replicates: list[float], resolution: float) -> float:
     """`resolution` is one sample's effect on a fraction.
 

@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from gpsl.ledger.sample_results import KEY_BYTES
+from gpsl.ledger.sample_results import KEY_BYTES, SampleResults
 from gpsl.sampling.draws import Array
 
 
@@ -15,7 +15,8 @@ class Pairs(NamedTuple):
     first_rows: Array
     second_rows: Array
     clients: Array
-    groups: Array
+    first_groups: Array
+    second_groups: Array
 
 
 def pair_samples(first: Mapping[int, bytes], second: Mapping[int, bytes]) -> Pairs:
@@ -24,20 +25,46 @@ def pair_samples(first: Mapping[int, bytes], second: Mapping[int, bytes]) -> Pai
     The parts of a dataset may share ids. So a key is omitted unless it is equally frequent on both sides.
     """
     first_starts, second_starts = map(list_first_rows, (first, second))
-    parts = [np.zeros((4, 0), np.int64)]
+    parts = [np.zeros((5, 0), np.int64)]
     for client in sorted(first.keys() & second.keys()):
         keys = [np.frombuffer(side[client], "<u8") for side in (first, second)]
         first_ids, second_ids = map(_identify_samples, keys)
         _, first_rows, second_rows = np.intersect1d(first_ids, second_ids, True, return_indices=True)
         rows = first_rows + first_starts[client], second_rows + second_starts[client]
-        groups = (keys[0][first_rows] & 0xFF).astype(np.int64)
-        parts.append(np.stack([*rows, np.full(len(groups), client), groups]))
+        groups = (np.stack([keys[0][first_rows], keys[1][second_rows]]) & 0xFF).astype(np.int64)
+        parts.append(np.stack([*rows, np.full(len(first_rows), client), *groups]))
     return Pairs(*np.concatenate(parts, axis=1))
+
+
+def find_equal_labels(first: SampleResults, second: SampleResults, pairs: Pairs) -> Array | None:
+    """Return the mask of the `pairs` with equal labels, or None if the two Tasks' labels differ in size."""
+    a, b = _decode_labels(first)[pairs.first_rows], _decode_labels(second)[pairs.second_rows]
+    if a.shape != b.shape:
+        return None
+    mask: Array = ((a == b) | (np.isnan(a) & np.isnan(b))).all(axis=1)
+    return mask
 
 
 def list_first_rows(keys: Mapping[int, bytes]) -> dict[int, int]:
     starts = np.cumsum([0, *(len(value) // KEY_BYTES for value in keys.values())])
     return dict(zip(keys, starts.tolist(), strict=False))
+
+
+def _decode_labels(results: SampleResults) -> Array:
+    """Return one row for each sample. It is float32, so that a Task's choice of dtype has no effect."""
+    import torch
+    from torch.utils._pytree import tree_leaves
+
+    from gpsl.model.state.codec import decode_tree
+
+    leaves = tree_leaves(decode_tree(results.inputs)[1])
+    row_count = sum(map(len, results.keys.values())) // KEY_BYTES
+    columns = [
+        (torch.view_as_real(leaf) if leaf.is_complex() else leaf).reshape(row_count, -1).float()
+        for leaf in leaves
+        if leaf is not None
+    ]
+    return torch.cat([torch.zeros(row_count, 0), *columns], dim=1).numpy()
 
 
 def _identify_samples(keys: Array) -> Array:
