@@ -1,4 +1,5 @@
 import copy
+import io
 
 import pytest
 import torch
@@ -7,6 +8,8 @@ from torch import nn
 import gpsl
 from gpsl.errors import TaskError
 from gpsl.model.batch_norm import check_batch_independence
+from gpsl.model.loading import build_server_model
+from tests.training.tasks import build_task
 
 
 def build_model(normalization):
@@ -64,3 +67,58 @@ def test_frozen_model_is_independent_of_the_batch(layer):
 def test_freeze_refuses_a_layer_without_running_statistics():
     with pytest.raises(TaskError, match="track_running_stats=False"):
         gpsl.freeze_batch_norm(nn.BatchNorm1d(4, track_running_stats=False))
+
+
+class CustomNorm(nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.register_buffer("running_mean", torch.zeros(4))
+        self.register_buffer("running_var", torch.ones(4))
+
+    def forward(self, inputs):
+        return nn.functional.batch_norm(inputs, self.running_mean, self.running_var, training=self.training)
+
+
+def reload_module(module):
+    torch.jit.save(module, file := io.BytesIO())
+    return torch.jit.load(io.BytesIO(file.getvalue()))
+
+
+IMAGES = torch.arange(128.0).reshape(2, 1, 8, 8)
+CONVERSIONS = {
+    "plain": gpsl.freeze_batch_norm,
+    "scripted": lambda model: gpsl.freeze_batch_norm(torch.jit.script(model)),
+    "loaded": lambda model: gpsl.freeze_batch_norm(reload_module(torch.jit.script(model))),
+    "scripted_later": lambda model: torch.jit.script(gpsl.freeze_batch_norm(model)),
+    "traced": lambda model: gpsl.freeze_batch_norm(torch.jit.trace(model.eval(), IMAGES)),
+}
+
+
+@pytest.mark.parametrize("conversion", CONVERSIONS)
+@pytest.mark.parametrize(
+    "layer", [nn.BatchNorm2d(4), nn.InstanceNorm2d(4, track_running_stats=True), CustomNorm()]
+)
+def test_statistics_of_a_server_half_stay_fixed(layer, conversion):
+    task = build_task({})
+    task.build_server_model = lambda: CONVERSIONS[conversion](build_model(copy.deepcopy(layer)))
+    model = build_server_model(task, 0, torch.device("cpu"))
+    model.eval().train()(IMAGES)
+    assert not model.state_dict()["1.0.running_mean"].any()
+
+
+@pytest.mark.parametrize(
+    "convert",
+    [
+        lambda model: torch.jit.trace(model, IMAGES),
+        lambda model: reload_module(torch.jit.trace(model, IMAGES)),
+        lambda model: torch.export.export(model, (IMAGES,)).module(),
+    ],
+)
+def test_graph_in_training_mode_cannot_be_frozen(convert):
+    with pytest.raises(TaskError, match="traced or exported in training mode"):
+        gpsl.freeze_batch_norm(convert(build_model(nn.BatchNorm2d(4))))
+
+
+def test_scripted_layer_without_running_statistics_cannot_be_frozen():
+    with pytest.raises(TaskError, match="track_running_stats=False"):
+        gpsl.freeze_batch_norm(torch.jit.script(build_model(nn.BatchNorm2d(4, track_running_stats=False))))

@@ -4,8 +4,11 @@ A client's quota is often one sample, and the buffers that it updates are never 
 batch statistics would therefore compute a different function than it does on the global batch.
 """
 
+import contextlib
 import functools
-from typing import TypeVar
+import re
+from collections.abc import Sequence
+from typing import Any, TypeVar
 
 import torch
 from torch.nn.modules.batchnorm import _BatchNorm, _NormBase
@@ -13,6 +16,10 @@ from torch.nn.modules.batchnorm import _BatchNorm, _NormBase
 from gpsl.errors import TaskError
 
 ModuleT = TypeVar("ModuleT", bound=torch.nn.Module)
+
+_FROZEN_FLAG = "_has_frozen_statistics"
+_TRAINING_ARGUMENT_INDEX = 5
+"""In the operators `batch_norm` and `instance_norm`, whose `running_mean` has index 3."""
 
 
 def freeze_batch_norm(module: ModuleT) -> ModuleT:
@@ -23,11 +30,22 @@ def freeze_batch_norm(module: ModuleT) -> ModuleT:
     """
     for name, layer in module.named_modules():
         _check_running_statistics(name, layer)
-        if isinstance(layer, _NormBase) and layer.track_running_stats:
-            # Unlike a closure, a partial is rebound to the new layer by copy.deepcopy.
-            layer.train = functools.partial(_keep_eval_mode, layer)  # type: ignore[assignment, method-assign]
-            layer.eval()
+        if _has_constant_training_mode(layer):
+            raise TaskError(
+                f"layer {name or '(root)'!r} was traced or exported in training mode, so "
+                "gpsl.freeze_batch_norm cannot freeze it; call eval() before tracing or exporting the model"
+            )
+        if _tracks_running_statistics(layer):
+            vars(layer)[_FROZEN_FLAG] = True
+            _freeze_layer(layer)
     return module
+
+
+def refreeze_scripted_layers(model: torch.nn.Module) -> None:
+    """`torch.jit.script` copies a frozen layer's flag, but not its `train` method."""
+    for layer in model.modules():
+        if isinstance(layer, torch.jit.ScriptModule) and getattr(layer, _FROZEN_FLAG, False):
+            _freeze_layer(layer)
 
 
 def check_batch_independence(client_model: torch.nn.Module) -> None:
@@ -56,15 +74,48 @@ def check_batch_independence(client_model: torch.nn.Module) -> None:
 
 
 def _check_running_statistics(name: str, layer: torch.nn.Module) -> None:
-    if isinstance(layer, _BatchNorm) and (layer.running_mean is None or not layer.track_running_stats):
+    is_scripted = isinstance(layer, torch.jit.ScriptModule) and "BatchNorm" in _get_class_name(layer)
+    has_option = isinstance(layer, _BatchNorm) or (is_scripted and hasattr(layer, "track_running_stats"))
+    if has_option and not _tracks_running_statistics(layer):
         raise TaskError(
             f"{_describe_layer(name, layer)} has track_running_stats=False, so it uses batch statistics "
             "and gpsl.freeze_batch_norm cannot freeze it; replace it with torch.nn.GroupNorm"
         )
 
 
+def _tracks_running_statistics(layer: torch.nn.Module) -> bool:
+    """A scripted or a custom layer does not derive from PyTorch's classes."""
+    is_normalization = isinstance(layer, _NormBase) or "norm" in _get_class_name(layer).lower()
+    has_statistics = is_normalization and getattr(layer, "running_mean", None) is not None
+    return has_statistics and bool(getattr(layer, "track_running_stats", True))
+
+
+def _has_constant_training_mode(layer: torch.nn.Module) -> bool:
+    """Return whether the graph of `layer` updates running statistics whatever its `training` flag is."""
+    calls: list[Sequence[object]] = []
+    if isinstance(layer, torch.fx.GraphModule):
+        nodes = [x for x in layer.graph.nodes if re.search("batch_norm|instance_norm", str(x.target))]
+        calls = [node.args for node in nodes if len(node.args) > 3 and node.args[3] is not None]
+    elif isinstance(layer, torch.jit.ScriptModule) and _tracks_running_statistics(layer):
+        with contextlib.suppress(RuntimeError):  # A traced layer that was never called has no graph.
+            graph: Any = layer.graph
+            nodes = [*graph.findAllNodes("aten::batch_norm"), *graph.findAllNodes("aten::instance_norm")]
+            calls = [[value.toIValue() for value in node.inputs()] for node in nodes]
+    return any(len(x) > _TRAINING_ARGUMENT_INDEX and x[_TRAINING_ARGUMENT_INDEX] is True for x in calls)
+
+
+def _freeze_layer(layer: torch.nn.Module) -> None:
+    # Unlike a closure, a partial is rebound to the new layer by copy.deepcopy.
+    vars(layer)["train"] = functools.partial(_keep_eval_mode, layer)
+    layer.eval()
+
+
+def _get_class_name(layer: torch.nn.Module) -> str:
+    return layer.original_name if isinstance(layer, torch.jit.ScriptModule) else type(layer).__name__
+
+
 def _describe_layer(name: str, layer: torch.nn.Module) -> str:
-    return f"client-side layer {name or '(root)'!r} ({type(layer).__name__})"
+    return f"client-side layer {name or '(root)'!r} ({_get_class_name(layer)})"
 
 
 def _keep_eval_mode(layer: torch.nn.Module, mode: bool = True) -> torch.nn.Module:

@@ -13,7 +13,7 @@ import torch
 
 from gpsl.errors import ConfigurationError, GpslError, TaskError
 from gpsl.logs import escape_surrogates
-from gpsl.model.batch_norm import check_batch_independence
+from gpsl.model.batch_norm import check_batch_independence, refreeze_scripted_layers
 from gpsl.model.determinism import describe_nondeterministic_kernel, require_deterministic_kernels
 from gpsl.model.package_imports import has_package_directory
 from gpsl.model.private_generators import PrivateGenerators
@@ -152,6 +152,7 @@ def _prepare_model(model: torch.nn.Module, device: torch.device) -> torch.nn.Mod
     for part in list_model_parts(model).values():
         part.cut.model.to(device)  # Its `forward` may read the device of the other half's parameters.
     require_deterministic_kernels(device)
+    refreeze_scripted_layers(model)
     return model.to(device).train()
 
 
