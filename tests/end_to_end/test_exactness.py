@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from gpsl.audit.ledger_file import read_ledger
 from gpsl.audit.run import audit_entries
 from gpsl.ledger import commands
+from gpsl.ledger.layout import Layout
 from gpsl.ledger.state import ClusterState
 from gpsl.model.export import export_weights
 from gpsl.model.state.codec import Snapshot
@@ -31,6 +32,7 @@ SYNCHRONOUS = {"window_steps": 1, "pipeline_depth": 1}
         ({"training": SYNCHRONOUS | {"window_steps": 2}}, False),
         ({"training": SYNCHRONOUS | {"pipeline_depth": 2}}, False),
         ({"training": SYNCHRONOUS | {"client_training_fraction": 0.5}}, False),
+        ({"training": SYNCHRONOUS | {"activation_dtype": "qint8"}}, False),
     ],
 )
 def test_every_output_says_whether_the_run_was_exact(tmp_path, tables, is_exact):
@@ -68,3 +70,32 @@ def test_step_without_a_deferred_client_is_not_exact_unlike_one_after_a_departur
         if isinstance(command, commands.CommitWindow) and (state.run.deferrals or state.run.departures):
             break
     assert state.run.is_exact is audit_entries(entries, None)[1].is_exact is (not is_deferred)
+
+
+@pytest.mark.parametrize(
+    ("activation_dtype", "gradient_dtype", "compute_dtype", "is_exact"),
+    [
+        ("float32", None, "float32", True),
+        ("bfloat16", None, "bfloat16", True),
+        ("float32", None, "bfloat16", True),
+        ("float16", "float32", "float32", False),
+        ("bfloat16", None, "float32", False),
+        ("qint4", "float32", "float32", False),
+        ("float32", "qint8", "float32", False),
+    ],
+)
+def test_step_with_a_lossy_wire_type_is_not_exact(activation_dtype, gradient_dtype, compute_dtype, is_exact):
+    state, entries = ClusterState(), []
+    for entry in read_ledger(DIRECTORY / "30b5bc1" / "output" / "ledger"):
+        command = commands.decode_record(entry.payload).command if entry.payload else None
+        if isinstance(command, commands.InitializeRun):
+            activation = replace(command.layout.activation, dtype=activation_dtype)
+            layout = Layout(activation, command.layout.label, compute_dtype, gradient_dtype)
+            command = replace(command, layout=layout)
+            entry = replace(entry, payload=commands.encode_record(command, 0.0))
+        entries.append(entry)
+        if command:
+            state.apply_command(command, entry.payload)
+        if isinstance(command, commands.CommitWindow):
+            break
+    assert state.run.is_exact is audit_entries(entries, None)[1].is_exact is is_exact

@@ -97,6 +97,11 @@ class Layout(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
         dtype = self.gradient_dtype or self.activation.dtype
         return RowType("bfloat16" if dtype == "float16" else dtype, self.activation.shape)
 
+    def is_lossless(self, has_gradients: bool) -> bool:
+        """Return whether the wire types keep the activations, and any gradients, to float32's precision."""
+        dtypes = {self.activation.dtype, *([self.activation_gradient.dtype] if has_gradients else [])}
+        return dtypes <= {"float32", self.compute_dtype}
+
 
 def is_finite(data: bytes | memoryview, row_type: RowType) -> bool:
     """Return whether the rows in `data` have no NaN or infinity. A quantized row shows one in its scales."""

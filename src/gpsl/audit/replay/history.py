@@ -154,7 +154,9 @@ class History:
             return True
         is_synchronous = self.schedule.max_staleness_steps == self.schedule.client_training_fraction == 1
         has_deferral = self.deferrals.count_steps(self.step_count)[0] > 0
-        return not has_deferral and (is_synchronous or self.initialization.gradient_bytes == 0)
+        is_frozen = self.initialization.gradient_bytes == 0
+        is_lossless = self.initialization.layout.is_lossless(has_gradients=not is_frozen)
+        return is_lossless and not has_deferral and (is_synchronous or is_frozen)
 
     @functools.cached_property
     def window_steps(self) -> Array:

@@ -70,7 +70,9 @@ def _is_window_exact(run: RunState, step_count: int) -> bool:
     assert run.initialization
     plan = run.planned_windows[0]
     is_synchronous = plan.trains_client and step_count == 1 and plan.weights_version == run.window_count
-    return not run.deferrals and (is_synchronous or run.initialization.gradient_bytes == 0)
+    is_frozen = run.initialization.gradient_bytes == 0
+    is_lossless = run.initialization.layout.is_lossless(has_gradients=not is_frozen)
+    return is_lossless and not run.deferrals and (is_synchronous or is_frozen)
 
 
 def _plan_windows(run: RunState, schedule: WindowSchedule) -> None:
