@@ -23,6 +23,7 @@ from gpsl.cli.simulate import run_simulate
 from gpsl.cli.status import run_status
 from gpsl.cli.tune import run_tune
 from gpsl.errors import GpslError
+from gpsl.hash_seed import restart_with_fixed_hash_seed
 from gpsl.logs import isolate_loggers
 from gpsl.release import RELEASE
 from gpsl.working_directory import pin_start_directory
@@ -101,7 +102,13 @@ def _accept_options(
     pass
 
 
+_SEEDED_COMMANDS = (["client"], ["simulate"], ["plan"], ["tune"], ["export"], ["run", "compare"])
+"""The commands whose own process computes results with the Task."""
+
+
 def main() -> None:
+    if sys.argv[1:2] in _SEEDED_COMMANDS or sys.argv[1:3] in _SEEDED_COMMANDS:
+        restart_with_fixed_hash_seed()
     # Unlike the default action, this runs the handlers that delete partial output, such as private keys.
     signal.signal(signal.SIGTERM, lambda signal_number, _: sys.exit(128 + signal_number))
     isolate_loggers()

@@ -8,18 +8,17 @@ import contextlib
 import os
 import signal
 import sys
-from pathlib import Path
 from typing import NoReturn
 
 import msgspec
 
 from gpsl.errors import GpslError
+from gpsl.hash_seed import PROCESS_NAME_PATH
 from gpsl.processes import release_process_resources
 from gpsl.working_directory import get_start_directory
 
 STOP_SIGNALS = signal.SIGTERM, signal.SIGINT
 _STATE_VARIABLE = "GPSL_CLIENT_RESTART_STATE"
-_PROCESS_NAME_PATH = Path("/proc/self/comm")
 
 
 class RestartState(msgspec.Struct):
@@ -42,7 +41,7 @@ def resume_after_restart() -> RestartState | None:
     state = msgspec.json.decode(text, type=RestartState)
     os.set_inheritable(state.lock_descriptor, False)
     with contextlib.suppress(OSError):
-        _PROCESS_NAME_PATH.write_bytes(state.process_name)
+        PROCESS_NAME_PATH.write_bytes(state.process_name)
     return state
 
 
@@ -50,7 +49,7 @@ def restart_process(environment: dict[str, str], state: RestartState) -> NoRetur
     """A stop signal that arrives during `execve` stays pending until `resume_after_restart`."""
     release_process_resources(kept_child_id=state.reporter_id)
     with contextlib.suppress(OSError):
-        state.process_name = _PROCESS_NAME_PATH.read_bytes().removesuffix(b"\n")
+        state.process_name = PROCESS_NAME_PATH.read_bytes().removesuffix(b"\n")
     os.set_inheritable(state.lock_descriptor, True)
     environment = environment | {_STATE_VARIABLE: msgspec.json.encode(state).decode()}
     signal.pthread_sigmask(signal.SIG_BLOCK, STOP_SIGNALS)

@@ -1,0 +1,13 @@
+# Each process ordered a set of strings differently
+
+Case `hash_seed_changes_weights`, found by an independent comparison of Tasks with plain PyTorch.
+
+**Symptom.** A loss that sums over a set of names gave other bits after a failover. By the same cause, clients could number the classes of a set differently.
+
+**Cause.** Python draws a hash seed for each process.
+
+**Fix.** Every child process gets `PYTHONHASHSEED=0`, whatever its parent has. `gpsl client`, and each command that computes with the Task in its own process, first replaces itself by `execve`.
+
+**Test.** tests/test_hash_seed.py.
+
+**Cost.** Those commands import the command line's modules twice, and `gpsl --version` takes 0.2 s. A peer with a valid certificate could choose colliding dictionary keys.
