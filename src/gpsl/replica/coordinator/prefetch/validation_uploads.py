@@ -3,16 +3,19 @@
 Rules:
 - A client finds the copies of its training samples when it loads them. So it uploads its validation rows
   after each epoch's training rows, and the previous upload stays until the new one is complete.
-- An interrupted upload starts again from its first row. A failed one waits for the next session or epoch.
+- An interrupted upload starts again from its first row. A failed one is reported, and repeated after a delay
+  that doubles. One that is too large waits for the next session or epoch.
 - Validation rows take at most `MAX_STORE_FRACTION` of `max_prefetch_bytes`.
 """
 
 import dataclasses
+import logging
+import math
 
 import msgspec
 
 from gpsl.ledger.commands import VALIDATION_EPOCH, Allocation, RecordValidationUploads, ValidationUpload
-from gpsl.protocol.client_messages import ValidationReply
+from gpsl.protocol.client_messages import ValidationReply, get_heartbeat_interval_s
 from gpsl.replica.coordinator.environment import Environment
 from gpsl.replica.coordinator.epoch.inventory import build_split_context
 from gpsl.replica.coordinator.membership.sessions import Sessions
@@ -29,7 +32,20 @@ from gpsl.replica.coordinator.proposer import Proposer
 from gpsl.replica.coordinator.validation_requests import ValidationRequests
 from gpsl.replica.messages.store_messages import WritePlaintext
 
+logger = logging.getLogger(__name__)
+
 MAX_STORE_FRACTION = 0.5
+MAX_RETRY_DELAY_S = 300.0
+
+
+@dataclasses.dataclass
+class _Attempt:
+    """The latest upload of a client's session."""
+
+    key: StreamKey
+    """That of its `last_allocation`."""
+    retry_delay_s: float
+    retry_time: float = 0.0
 
 
 @dataclasses.dataclass
@@ -58,30 +74,43 @@ class ValidationUploader:
         self._sessions = sessions
         self._environment = environment
         self._uploads: dict[int, _OpenUpload] = {}
-        self._attempted_keys: dict[int, StreamKey] = {}
-        """That of `last_allocation` in the latest upload of each client's session."""
+        self._attempts: dict[int, _Attempt] = {}
+        self._problems: dict[int, str] = {}
+
+    def get_problems(self) -> dict[int, str]:
+        """Return why the last upload failed, for each client that an evaluation therefore needs online."""
+        return {
+            client: problem
+            for client, problem in self._problems.items()
+            if not (self._run.is_finished or client in self._run.departures)
+        }
 
     def begin_upload(self, client: int, last_allocation: Allocation, weights: RowWeights) -> bool:
         """Request the rows unless they are stored. Return False if the caller must try again later."""
         run, key = self._run, build_stream_key(client, last_allocation, weights.weights_id)
-        if self._attempted_keys.get(client) == key or any(
+        if (attempt := self._attempts.get(client)) is None or attempt.key != key:
+            attempt = _Attempt(key, get_heartbeat_interval_s(run.settings.cluster.departure_timeout_s))
+        elif client in self._uploads or self._environment.get_time() < attempt.retry_time:
+            return True
+        if any(
             covers_allocation(entry, last_allocation) and entry.weights_id == weights.weights_id
             for entry in self._list_complete_entries(client)
         ):
+            self._problems.pop(client, None)
             return True
         requests = ValidationRequests(
             run, self._store.layout, len(self._proposer.proposed.clients), self._sessions
         )
         if client in self._uploads or not requests.has_capacity(len(self._uploads), weights.content):
             return False
-        self._attempted_keys[client] = key
+        self._attempts[client] = attempt
         self._uploads[client] = _OpenUpload(next(self._proposer.ids), weights, last_allocation, requests)
         self._request_rows(client)
         return True
 
     def cancel_upload(self, client: int) -> None:
         self._uploads.pop(client, None)
-        self._attempted_keys.pop(client, None)
+        self._attempts.pop(client, None)
 
     def delete_uploads(self, client: int) -> None:
         """Make every replica delete the client's rows, and allow a new upload."""
@@ -97,14 +126,20 @@ class ValidationUploader:
         if not self.is_uploading(client, reply.evaluation_id):
             return False
         upload = self._uploads[client]
-        is_expected = reply.first_row == upload.next_row and not (reply.error or upload.transfer)
-        if is_expected and upload.entry is None and self._is_current(client):
-            upload.entry = self._record_upload(client, reply.total_rows)
-        if is_expected and upload.entry and upload.entry.total_rows == reply.total_rows:
-            upload.reply = reply
-            self.advance_upload(client)
+        if not self._is_current(client):
+            self.cancel_upload(client)
+        elif reply.error:
+            self._fail_upload(client, f"its validation failed with {reply.error}; see the client's log")
+        elif reply.first_row != upload.next_row or upload.transfer:
+            self._fail_upload(client, f"its reply starts at row {reply.first_row}, which was not requested")
+        elif (entry := upload.entry or self._record_upload(client, reply.total_rows)) is None:
+            detail = "those of all clients exceed half of training.max_prefetch_bytes"
+            self._fail_upload(client, detail, may_retry=False)
+        elif entry.total_rows != reply.total_rows:
+            self._fail_upload(client, "its validation set changed during the upload")
         else:
-            del self._uploads[client]
+            upload.entry, upload.reply = entry, reply
+            self.advance_upload(client)
         return True
 
     def handle_tick(self) -> None:
@@ -124,12 +159,29 @@ class ValidationUploader:
             if upload.next_row < entry.total_rows:
                 self._request_rows(client)
                 return
-            del self._uploads[client]
-            if (
-                find_complete_stream(self._store, client, entry)
-                and len(self._run.validation_uploads[client]) > 1
-            ):
+            if not find_complete_stream(self._store, client, entry):
+                self._fail_upload(client, "the store could not write them")
+                return
+            self._end_upload(client)
+            self._problems.pop(client, None)
+            if len(self._run.validation_uploads[client]) > 1:
                 self._proposer.propose(RecordValidationUploads(client, [entry]))
+
+    def _end_upload(self, client: int) -> None:
+        """The delay also applies if the store loses the rows of a complete upload."""
+        del self._uploads[client]
+        attempt = self._attempts[client]
+        attempt.retry_time = self._environment.get_time() + attempt.retry_delay_s
+        attempt.retry_delay_s = min(2 * attempt.retry_delay_s, MAX_RETRY_DELAY_S)
+
+    def _fail_upload(self, client: int, detail: str, may_retry: bool = True) -> None:
+        self._end_upload(client)
+        if not may_retry:
+            self._attempts[client].retry_time = math.inf
+        problem = f"its validation rows are not stored, so an evaluation needs it online: {detail}"
+        if self._problems.get(client) != problem:
+            logger.warning("client %r: %s", self._proposer.proposed.clients[client].name, problem)
+        self._problems[client] = problem
 
     def _is_current(self, client: int) -> bool:
         run, upload = self._run, self._uploads[client]
@@ -158,7 +210,14 @@ class ValidationUploader:
         run, upload, block_format = self._run, self._uploads[client], self._store.block_format
         max_rows, weights = upload.requests.max_rows, upload.weights
         _, block_count = find_reply_blocks(self._store.layout, total_rows, max_rows, total_rows - 1)
-        total_blocks = block_count + run.validation_row_count // block_format.row_count
+        kept_entries = self._list_complete_entries(client)[-1:]
+        replaced_entries = [
+            entry for entry in run.validation_uploads.get(client, ()) if entry not in kept_entries
+        ]
+        kept_rows = run.validation_row_count - sum(
+            entry.allocation.sample_count for entry in replaced_entries
+        )
+        total_blocks = block_count + kept_rows // block_format.row_count
         if (
             total_blocks * block_format.stored_bytes
             > MAX_STORE_FRACTION * run.settings.training.max_prefetch_bytes
@@ -170,9 +229,7 @@ class ValidationUploader:
         entry = ValidationUpload(
             allocation, weights.weights_id, weights.digest, upload.last_allocation, total_rows, max_rows
         )
-        self._proposer.propose(
-            RecordValidationUploads(client, [*self._list_complete_entries(client)[-1:], entry])
-        )
+        self._proposer.propose(RecordValidationUploads(client, [*kept_entries, entry]))
         self._proposer.call_when_committed(lambda: self.advance_upload(client))
         return entry
 
@@ -183,14 +240,14 @@ class ValidationUploader:
         start, stop = find_reply_blocks(store.layout, entry.total_rows, entry.max_rows, reply.first_row)
         if store.count_free_bytes(client) < (stop - start) * store.block_format.stored_bytes:
             if not store.allows_disk(client):  # The memory may never have room, and other uploads wait.
-                del self._uploads[client]
+                self._fail_upload(client, "its policy forbids the disk, and the leader's memory has no room")
             return
         stream = store.open_stream(
             build_stream_key(client, entry.allocation, entry.weights_id), entry.allocation
         )
         plaintext = encode_reply(reply, stream, stop - start)
         if plaintext is None or stream.reserved.list_intervals(start, stop):
-            del self._uploads[client]
+            self._fail_upload(client, "its reply does not have the layout of the training rows")
             return
         upload.reply, upload.transfer = None, store.begin_transfer(stream, start, stop)
         command = WritePlaintext(upload.transfer.transfer_id, upload.transfer.destination, plaintext)
