@@ -51,6 +51,8 @@ def add_failing_client(status):
         awaited=[api.AwaitedClient("north", 5.0)],
         awaited_count=1,
         timed_out_clients=[],
+        remedy="",
+        optional_loss=None,
         **dict.fromkeys(
             ("resumes_at", "blocked_reason", "guarded_loss", "commit_age_s", "trainer_busy_s"), 0
         ),
@@ -111,6 +113,7 @@ def test_list_names_an_awaited_client_without_a_problem(phase, waiting_s, expect
     operator = FakeOperator(TRAINING, queued_runs=[EVALUATION])
     awaited = [api.AwaitedClient("north", waiting_s)]
     operator.status.leader = api.LeaderStatus(0, 1, awaited, "", [], {}, is_evaluating=True)
+    operator.status.leader.remedy = (expected or "").partition("; ")[2]
     operator.status.run.phase, operator.status.run.is_stopped = phase, phase == "stopped"
     assert json.loads(operator.run_command("list", "--json").stdout)[0]["problem"] == expected
 

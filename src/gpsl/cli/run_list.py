@@ -96,9 +96,10 @@ def _find_problem(run: "RunStatus", leader: "LeaderStatus | None") -> str | None
         return run.error
     if leader is None or (has_ended and not leader.is_evaluating):
         return None
+    remedy = leader.remedy and f"; {leader.remedy}"
     for name in (awaited.client for awaited in leader.awaited):
         if name in leader.client_problems:
-            return f"client {name}: {leader.client_problems[name]}"
+            return f"client {name}: {leader.client_problems[name]}{remedy}"
     if leader.blocked_reason:
         return leader.blocked_reason
     subject = "its final evaluation" if has_ended else "it"
@@ -106,11 +107,6 @@ def _find_problem(run: "RunStatus", leader: "LeaderStatus | None") -> str | None
         return f"{subject} waits for the training hours"
     if leader.awaited and (first := leader.awaited[0]).waiting_s >= MIN_SHOWN_WAIT_S:
         others = f" and {leader.awaited_count - 1:,} more" if leader.awaited_count > 1 else ""
-        remedy = (
-            ""
-            if run.is_stopped
-            else f"; `{'gpsl run stop' if has_ended else 'gpsl clients drop'}` ends the wait"
-        )
         return f"{subject} has waited {first.waiting_s:,.0f} s for client {first.client}{others}{remedy}"
     return None
 

@@ -163,6 +163,10 @@ def format_delay(leader: "LeaderStatus") -> Iterator[str]:
         yield from _format_items("`gpsl run accept-loss` would drop", describe_loss(leader.guarded_loss))
     awaited = [f"{client.client}: {client.waiting_s:.1f} s" for client in leader.awaited]
     yield from _format_items("The next commit waits for", awaited, leader.awaited_count)
+    if leader.remedy:
+        yield f"{leader.remedy}."
+    if leader.optional_loss:
+        yield from _format_items("It would drop", describe_loss(leader.optional_loss))
     if leader.trainer_busy_s >= MIN_SHOWN_BUSY_S:
         yield f"The trainer has been in one operation for {leader.trainer_busy_s:.0f} s."
     if leader.is_evaluating:

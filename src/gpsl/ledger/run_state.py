@@ -132,6 +132,10 @@ class RunState(msgspec.Struct):
     """One more than the last window of any `SkipBackward`, until a `RestoreBackward`."""
     inventories: dict[int, list[commands.RecordedInventory]] = {}
     """By client, for consecutive epochs from `next_epoch_index` on."""
+    recounts: dict[int, bytes] = {}
+    """By client, its `RecordRecount` for the provisional epoch."""
+    margin_reduction_counts: dict[int, int] = {}
+    """By client, the number of `ReduceLimitMargin` entries."""
     publication: commands.PublishWeights | None = None
     validation_uploads: dict[int, list[commands.ValidationUpload]] = {}
     """By client, oldest first."""
@@ -253,6 +257,11 @@ class RunState(msgspec.Struct):
                 pool_size, pool_size * self.publication.client_count // len(self.max_sample_counts)
             )
         return max(pool_size, 1)
+
+    def count_reported_samples(self) -> int:
+        """Count those of the clients that have not departed. Later reports only add to the pool."""
+        counts = commands.get_sample_counts(self.epoch.allocations) if self.epoch else self.max_sample_counts
+        return max(1, sum(count for client, count in counts.items() if client not in self.departures))
 
     def get_inventory(self, client: int, epoch: int) -> commands.RecordedInventory | None:
         return next(

@@ -162,6 +162,10 @@ class LeaderStatus(msgspec.Struct):
     """The number of clients with each gpsl release, of those that have connected to this replica."""
     prefetch: PrefetchStatus | None = None
     """None unless clients upload ahead."""
+    remedy: str = ""
+    """Names the command that ends a long wait for `awaited`, unless `blocked_reason` does."""
+    optional_loss: GuardedLoss | None = None
+    """What `gpsl run accept-loss` drops to end that wait before its timeout."""
 
 
 class ReplicaStatus(Message, tag="ReplicaStatus"):

@@ -5,10 +5,11 @@ from dataclasses import replace
 import pytest
 
 from gpsl.protocol import client_messages as wire
+from gpsl.protocol import operator_messages as api
 from gpsl.settings import ClusterSettings, RunSettings
 from tests.simulations.cluster.prefetch import finish_client_layers
 from tests.simulations.cluster.row_store import build_store_scenario
-from tests.simulations.cluster.simulation import run_scenario
+from tests.simulations.cluster.simulation import Simulation, run_scenario
 from tests.simulations.cluster.unreadable_samples import NoFaultInjector
 from tests.simulations.cluster.worker import HashWorker
 
@@ -46,3 +47,82 @@ def test_lasting_burst_times_out_no_client(monkeypatch, seed):
         run = run_scenario(seed, scenario, Injector).history.run
     assert failures and not run.ever_departed_clients
     assert run.reference.step_count == -(-2 * (sum(SAMPLE_COUNTS) - len(UNREADABLE_SAMPLES)) // 4)
+
+
+def report_bursts(monkeypatch):
+    """Client 2 reports a burst for a chunk with an unreadable sample, if it has more than one such sample."""
+    build_part = HashWorker._build_part
+
+    def build_part_or_fail(worker, request, ranks):
+        part, count = build_part(worker, request, ranks), len(worker._client.unreadable_indices)
+        if part.unreadable_rows and count > 1 and not request.accepts_bursts:
+            return wire.RowFailure(request.request_id, "LookupError", count)
+        return part
+
+    monkeypatch.setattr(HashWorker, "_build_part", build_part_or_fail)
+
+
+def run_with_burst(timeout_s, max_drop_fraction, on_tick):
+    """Call `on_tick` with the simulation each second."""
+
+    class Injector(NoFaultInjector):
+        def __init__(self, simulation):
+            super().__init__(simulation)
+            self._corrupt_samples()
+            for time in range(1, 100):
+                self._scheduler.schedule(time, on_tick, simulation)
+
+    scenario = build_store_scenario(0, 10**6)
+    cluster = ClusterSettings(departure_timeout_s=timeout_s, max_drop_fraction=max_drop_fraction)
+    scenario = replace(
+        scenario,
+        runs=[RunSettings(scenario.runs[0].training, cluster)],
+        sample_counts=SAMPLE_COUNTS,
+        initial_client_count=len(SAMPLE_COUNTS),
+        unreadable_samples=UNREADABLE_SAMPLES,
+        has_validation=False,
+        fault_duration=100.0,
+    )
+    with finish_client_layers(block_rows=2):
+        return run_scenario(0, scenario, Injector)
+
+
+def test_single_unreadable_sample_is_dropped_after_a_burst_that_the_guard_held(monkeypatch):
+    report_bursts(monkeypatch)
+    monkeypatch.setattr(Simulation, "_handle_status", lambda self, status: setattr(self, "_status", status))
+
+    def restore_samples(simulation):
+        if (status := simulation._status) and status.leader and status.leader.guarded_loss:
+            simulation.clients[2].unreadable_indices &= {30}
+
+    simulation = run_with_burst(3.0, 0.05, restore_samples)
+    assert simulation.clients[2].unreadable_indices == {30} and simulation.history.run.dropped_count == 1
+
+
+@pytest.mark.parametrize("event", ["pause", "failover"])
+def test_timeout_of_a_burst_continues_through_events_that_are_more_frequent(monkeypatch, event):
+    report_bursts(monkeypatch)
+
+    def interrupt_run(simulation):
+        if simulation.cluster.scheduler.now % 12 == 0 and not simulation.history.run.is_finished:
+            if event == "pause":
+                simulation.operator.submit_request(api.PauseRun(None))
+            elif leader := simulation.cluster.get_leader():
+                leader.crash_and_restart()
+
+    simulation = run_with_burst(15.0, 0.5, interrupt_run)
+    assert simulation.history.run.dropped_count == len(UNREADABLE_SAMPLES)
+    assert simulation.cluster.scheduler.now < 90
+
+
+def test_accept_loss_ends_the_wait_for_a_burst(monkeypatch):
+    report_bursts(monkeypatch)
+    losses = []
+
+    def accept_loss(simulation):
+        if (status := simulation._status) and status.leader and status.leader.optional_loss and not losses:
+            losses.append(status.leader.optional_loss)
+            simulation.operator.submit_request(api.AcceptLoss(losses[0]))
+
+    assert run_with_burst(86_400.0, 0.05, accept_loss).history.run.dropped_count == len(UNREADABLE_SAMPLES)
+    assert losses == [api.GuardedLoss(unreadable_clients=["2"])]

@@ -24,6 +24,8 @@ from gpsl.ledger.commands.epochs import (
     OpenEpoch,
     RecordHoldings,
     RecordInventory,
+    RecordRecount,
+    ReduceLimitMargin,
     ReopenEpoch,
     VoidOpening,
 )
@@ -75,6 +77,8 @@ Command = (
     | DeleteRun
     | InitializeRun
     | RecordInventory
+    | RecordRecount
+    | ReduceLimitMargin
     | PublishWeights
     | RecordValidationUploads
     | RecordHoldings

@@ -69,6 +69,20 @@ class RecordInventory(BaseCommand, frozen=True, tag="RecordInventory"):
     split_summary: bytes = b""
 
 
+class RecordRecount(BaseCommand, frozen=True, tag="RecordRecount"):
+    """Keeps a client's report for a `ReopenEpoch`, so that a later leader does not need the client again."""
+
+    client: int
+    answer: bytes
+    """Its `Inventory` message in MessagePack."""
+
+
+class ReduceLimitMargin(BaseCommand, frozen=True, tag="ReduceLimitMargin"):
+    """Raises the input limits of a member's recorded inventories towards those of the current epoch."""
+
+    client: int
+
+
 class RecordHoldings(BaseCommand, frozen=True, tag="RecordHoldings"):
     """Raises the holdings of clients that have answered an inventory round, even if no epoch opens."""
 

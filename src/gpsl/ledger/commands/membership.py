@@ -158,3 +158,5 @@ class RecordTimers(BaseCommand, frozen=True, tag="RecordTimers"):
     waiting_s: dict[int, float] = {}
     excluded_load_s: dict[int, float] = {}
     """The load time that has not counted as waiting since the client's last reply."""
+    outages: list[tuple[int, int, float]] = []
+    """The client, the window and the duration so far of each burst of unreadable samples."""

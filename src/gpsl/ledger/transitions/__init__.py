@@ -38,6 +38,10 @@ def _dispatch_command(run: RunState, command: commands.Command, payload: bytes) 
             run.gradient_exponents = command.exponents
         case commands.RecordInventory():
             inventories.record_inventory(run, command)
+        case commands.RecordRecount():
+            run.recounts[command.client] = command.answer
+        case commands.ReduceLimitMargin():
+            inventories.reduce_limit_margin(run, command.client)
         case commands.PublishWeights():
             inventories.publish_weights(run, command)
         case commands.RecordValidationUploads():

@@ -66,7 +66,7 @@ def begin_pending_epoch(run: RunState) -> None:
 
 def reopen_epoch(run: RunState, command: commands.ReopenEpoch) -> None:
     assert run.epoch and run.is_epoch_provisional
-    previous = run.epoch
+    previous, run.recounts = run.epoch, {}
     run.provisional_epoch_index, run.total_steps = None, command.total_steps or run.total_steps
     update_max_sample_counts(run, get_sample_counts(command.allocations))
     run.split_summaries |= command.split_summaries

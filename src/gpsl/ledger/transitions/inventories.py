@@ -5,7 +5,7 @@ list before it, so a change of one list discards the later inventories.
 
 An epoch's input limits are known only when it opens, and rows that were checked against a higher limit are
 then uploaded again. So an inventory has the current limits divided by a margin, which a small decrease of the
-clients' median stays within.
+clients' median stays within. The margin shrinks for a client whose inputs exceed those limits.
 """
 
 import math
@@ -16,6 +16,8 @@ from gpsl.ledger import commands
 from gpsl.ledger.run_state import RunState
 
 MAX_LIMIT_MARGIN = 2.0
+MAX_MARGIN_REDUCTIONS = 4
+"""Each takes the square root of a client's margin, and the last removes it."""
 
 
 def record_inventory(run: RunState, command: commands.RecordInventory) -> None:
@@ -27,7 +29,7 @@ def record_inventory(run: RunState, command: commands.RecordInventory) -> None:
     if index > len(run.inventories.get(command.client, ())):
         return  # Release 0.5.0 kept the earlier inventories through a change of the Task.
     inventories = run.inventories.setdefault(command.client, [])
-    inventory = _replace_limits(run, inventory, inventory.allocation)
+    inventory = _replace_limits(run, command.client, inventory, inventory.allocation)
     if index < len(inventories) and inventories[index].allocation.digest == inventory.allocation.digest:
         inventories[index] = inventory
     else:
@@ -53,21 +55,25 @@ def consume_inventories(run: RunState) -> None:
         for client, (first, *later) in run.inventories.items()
         if later and (member := run.epoch.get_allocation(client)) and member.digest == first.allocation.digest
     }
-    for client, inventories in run.inventories.items():
-        if allocation := run.epoch.get_allocation(client):
-            inventories[:] = [_replace_limits(run, inventory, allocation) for inventory in inventories]
+    for client in run.inventories:
+        _apply_current_limits(run, client)
+
+
+def reduce_limit_margin(run: RunState, client: int) -> None:
+    run.margin_reduction_counts[client] = run.margin_reduction_counts.get(client, 0) + 1
+    _apply_current_limits(run, client)
 
 
 def discard_inventories(run: RunState, first_epoch: int) -> None:
-    count = first_epoch - run.next_epoch_index
+    count, run.recounts = first_epoch - run.next_epoch_index, {}
     run.inventories = {client: items[:count] for client, items in run.inventories.items() if count > 0}
 
 
 def publish_weights(run: RunState, command: commands.PublishWeights) -> None:
     assert not (run.publication or run.initialization)
     run.publication = command
-    for inventories in run.inventories.values():
-        inventories[:] = [_replace_limits(run, inventory, command) for inventory in inventories]
+    for client, inventories in run.inventories.items():
+        inventories[:] = [_replace_limits(run, client, inventory, command) for inventory in inventories]
 
 
 def set_validation_uploads(run: RunState, client: int, uploads: list[commands.ValidationUpload]) -> None:
@@ -86,13 +92,22 @@ def _discard_validation_uploads(run: RunState, client: int, epoch: int) -> None:
     )
 
 
+def _apply_current_limits(run: RunState, client: int) -> None:
+    if run.epoch and (allocation := run.epoch.get_allocation(client)):
+        inventories = run.inventories[client]
+        inventories[:] = [_replace_limits(run, client, inventory, allocation) for inventory in inventories]
+
+
 def _replace_limits(
     run: RunState,
+    client: int,
     inventory: commands.RecordedInventory,
     source: commands.Allocation | commands.PublishWeights,
 ) -> commands.RecordedInventory:
     """Before the first epoch, the limits of `source` have a margin already."""
     margin = min(MAX_LIMIT_MARGIN, math.sqrt(run.settings.cluster.max_input_ratio)) if run.epoch else 1.0
+    for index in range(run.margin_reduction_counts.get(client, 0)):
+        margin = math.sqrt(margin) if index + 1 < MAX_MARGIN_REDUCTIONS else 1.0
     allocation = replace(
         inventory.allocation,
         max_input_magnitude=source.max_input_magnitude and source.max_input_magnitude / margin,

@@ -21,6 +21,7 @@ def depart_clients(run: RunState, command: commands.DepartClients) -> None:
         run.deferrals.pop(departure.client, None)
         run.leaving_clients.discard(departure.client)
         run.inventories.pop(departure.client, None)
+        run.recounts.pop(departure.client, None)
         set_validation_uploads(run, departure.client, [])
         if departure.sample_count is not None:
             update_max_sample_counts(run, {departure.client: departure.sample_count})

@@ -248,7 +248,9 @@ class RunLeader:
         self.admissions.handle_tick(now)
         self.rechecks.handle_tick(now)
         self.lead_meter.handle_tick(now)
-        self.membership.timers.propose_record(self.proposer, self.membership.presence.offline_clients)
+        self.membership.timers.propose_record(
+            self.proposer, self.membership.presence.offline_clients, self.reports.list_outages()
+        )
         if self.run.is_finished or self.run.is_paused:
             self.membership.reset_timeouts(now)
         if self.run.is_finished or self.run.is_paused or self.resumes_at:
@@ -345,7 +347,6 @@ class RunLeader:
     def _apply_training_hours(self) -> None:
         self.resumes_at = self._hours.find_next_start(self.environment.get_wall_time())
         if self.resumes_at:
-            self.reports.suspend_outages()
             self.discard_speculation()
         if self.evaluation:
             self.evaluation.set_suspended(bool(self.resumes_at))

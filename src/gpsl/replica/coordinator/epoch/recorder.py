@@ -18,7 +18,7 @@ MAX_EPOCHS_AHEAD = 4
 client adds misses at most this many epochs."""
 _ENCODED_CANDIDATE_BYTES = 16
 _POOL_MARGIN = 2
-"""Before all clients have reported, the candidates suffice for a pool this much smaller than its estimate."""
+"""Before the first epoch, the candidates suffice for a pool this much smaller than the reported one."""
 
 
 class InventoryRecorder:
@@ -41,11 +41,7 @@ class InventoryRecorder:
         tail_count = head_count = 0
         if epoch:
             sample_count = previous.sample_count if previous else run.max_sample_counts.get(client, 0)
-            pool_size = (
-                int(run.epoch.sampler.sample_counts.sum())
-                if run.epoch
-                else run.estimate_pool_size() // _POOL_MARGIN
-            )
+            pool_size = run.count_reported_samples() // (1 if run.epoch else _POOL_MARGIN)
             head_count = count_boundary_candidates(sample_count, pool_size, run.settings.training.batch_size)
             # A client without a tail need not have the previous list any more.
             is_next = epoch == run.next_epoch_index
@@ -147,9 +143,8 @@ class InventoryRecorder:
         epoch_count = MAX_EPOCHS_AHEAD if training.max_prefetch_bytes else 1
         if training.max_steps:
             row_count = (training.max_steps - run.step_count) * training.batch_size
-            epoch_count = min(
-                epoch_count, -((run.get_remaining_samples() - row_count) // run.estimate_pool_size())
-            )
+            pool_size = run.count_reported_samples()
+            epoch_count = min(epoch_count, -((run.get_remaining_samples() - row_count) // pool_size))
         return min(run.next_epoch_index - 1 + epoch_count, training.epochs)
 
 

@@ -140,6 +140,7 @@ class Membership:
                 if (
                     run.is_present(client)
                     or client in run.inventories
+                    or client in run.recounts
                     or run.departures[client].reason in commands.GUARDED_REASONS
                 ):
                     if not run.is_finished:

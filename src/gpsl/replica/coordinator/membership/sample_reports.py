@@ -2,7 +2,8 @@
 
 Unreadable samples are dropped as soon as no other change of rows is pending. A report is held instead, so
 that its window waits and its request is repeated:
-- for a burst of unreadable samples, until `departure_timeout_s` has passed, because it may be an outage;
+- for a burst of unreadable samples, until `departure_timeout_s` has passed, because it may be an outage.
+  That time continues in the next attempt, and under the next leader;
 - while a second process of the client may have the samples;
 - while the drop guard refuses the loss, or the sum of the window may have been read;
 - until the evaluation before its window, since early stopping may end the run there;
@@ -95,8 +96,8 @@ class SampleReports:
         self._membership = membership
         self._held: dict[tuple[int, int], _HeldReport] = {}
         """By client and window."""
-        self._suspended_outages_s: dict[tuple[int, int], float] = {}
-        """Their `outage_duration_s` when the run's hours last ended."""
+        self._suspended_outages_s = {(c, window): duration_s for c, window, duration_s in run.timers.outages}
+        """The `outage_duration_s` of the reports of discarded attempts."""
         self._retry_times: dict[int, float] = {}
         self._mismatch_counts: Counter[tuple[int, int]] = Counter()
         """By client and the count of committed windows."""
@@ -115,11 +116,17 @@ class SampleReports:
         return any(held.awaits_evaluation for held in self._held.values())
 
     def discard_attempt(self) -> None:
+        self._suspended_outages_s = {(c, window): duration_s for c, window, duration_s in self.list_outages()}
         self.errors, self._head_error, self._held, self._retry_times = {}, None, {}, {}
 
-    def suspend_outages(self) -> None:
-        """Call it before the end of the run's hours discards the attempt. The next one continues them."""
-        self._suspended_outages_s |= {key: held.outage_duration_s for key, held in self._held.items()}
+    def list_outages(self) -> list[tuple[int, int, float]]:
+        """Return the client, the uncommitted window and the duration of each."""
+        held_s = {key: held.outage_duration_s for key, held in self._held.items() if held.is_outage}
+        durations = sorted((self._suspended_outages_s | held_s).items())
+        return [(c, window, time_s) for (c, window), time_s in durations if window >= self._run.window_count]
+
+    def get_outage_clients(self) -> list[int]:
+        return sorted({client for (client, _), held in self._held.items() if held.is_outage})
 
     def allow_new_attempt(self, client: int) -> bool:
         """Two of its passes differ. A replaced sample needs a new attempt, but a defect must time out."""

@@ -219,7 +219,12 @@ class ClientTimers:
                 timeouts[client] = Timeout(reason, max(silent_s, waiting_s))
         return timeouts
 
-    def propose_record(self, proposer: Proposer, offline_clients: Iterable[int] = ()) -> None:
+    def propose_record(
+        self,
+        proposer: Proposer,
+        offline_clients: Iterable[int] = (),
+        outages: Iterable[tuple[int, int, float]] = (),
+    ) -> None:
         """Keep the timers in the ledger current. One that has been reset is removed at once."""
         run = proposer.proposed.run
         assert run
@@ -227,6 +232,7 @@ class ClientTimers:
         if not is_due and run.timers == RecordTimers():
             return
         record = self._build_record(run.settings.cluster.departure_timeout_s)
+        record.outages.extend(outages)
         for client in offline_clients:
             record.silent_s.pop(client, None)
             record.waiting_s.pop(client, None)

@@ -14,6 +14,7 @@ from gpsl.protocol import operator_messages as api
 from gpsl.protocol.validation_skips import describe_skips
 from gpsl.replica.coordinator.evaluation import find_unevaluated_checkpoint
 from gpsl.replica.coordinator.membership.drop_guard import GuardedLoss
+from gpsl.replica.coordinator.operator.remedies import NO_REMEDY, find_remedy
 from gpsl.replica.coordinator.run_leader import RunLeader
 from gpsl.replica.messages.gateway_messages import ClientProfile
 from gpsl.schedule.windows import RunLength
@@ -92,7 +93,8 @@ def build_leader_status(state: ClusterState, leader: RunLeader, has_validation: 
         _describe_outliers([names[client] for client in leader.reports.get_outlier_clients()]),
     ]
     conflicts = dict.fromkeys(leader.arbiter.get_conflicting_clients(), wire.SECOND_PROCESS_DETAIL)
-    problems = leader.membership.problems | conflicts
+    problems = leader.lookahead.validation.get_problems() | leader.membership.problems | conflicts
+    remedy = NO_REMEDY if guarded_losses else find_remedy(leader, awaited_clients, waiting_s)
     max_sample_counts = np.array(list(state.run.max_sample_counts.values()))
     length = RunLength(
         state.run.settings.training.batch_size, int(max_sample_counts.sum()), state.run.total_steps
@@ -119,6 +121,8 @@ def build_leader_status(state: ClusterState, leader: RunLeader, has_validation: 
         resumes_at=leader.resumes_at,
         speed=leader.speed_meter.estimate_speed(length, max_sample_counts),
         prefetch=_build_prefetch_status(leader, names),
+        remedy=remedy.text,
+        optional_loss=remedy.loss and _merge_losses([remedy.loss], names),
     )
 
 

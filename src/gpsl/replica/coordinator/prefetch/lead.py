@@ -48,10 +48,12 @@ class UploadPlan:
     def __init__(self, run: RunState, row_count: int, first_positions: Array | None = None) -> None:
         """`first_positions` has each client's first position of the current epoch that may be in a target."""
         self._run, self._epoch, self._deviations = run, run.epoch, 0.0
-        if (last_row_count := count_rows_to_last_step(run)) is not None and last_row_count < row_count:
+        self._pool_size, last_row_count = run.estimate_pool_size(), count_rows_to_last_step(run)
+        if last_row_count and not run.epoch:  # The clients that have not reported may have few samples.
+            last_row_count = last_row_count * self._pool_size // run.count_reported_samples()
+        if last_row_count is not None and last_row_count < row_count:
             row_count, self._deviations = last_row_count, LAST_STEP_DEVIATIONS
         self.row_count = row_count
-        self._pool_size = run.estimate_pool_size()
         self._epoch_rows = self._skipped_rows = 0
         self._columns = np.zeros((0, 3), np.int64)
         """By client, the start and stop of its planned positions, and the rest of its current epoch."""

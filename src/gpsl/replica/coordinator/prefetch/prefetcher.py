@@ -9,8 +9,9 @@ from typing import Protocol
 
 import numpy as np
 
-from gpsl.ledger.commands import Allocation
+from gpsl.ledger.commands import Allocation, ReduceLimitMargin
 from gpsl.ledger.run_state import RunState
+from gpsl.ledger.transitions.inventories import MAX_MARGIN_REDUCTIONS
 from gpsl.protocol import client_messages as wire
 from gpsl.replica.coordinator.environment import Environment
 from gpsl.replica.coordinator.membership.departures import Membership
@@ -18,10 +19,15 @@ from gpsl.replica.coordinator.membership.sample_reports import SampleReports
 from gpsl.replica.coordinator.membership.sessions import Sessions
 from gpsl.replica.coordinator.prefetch.copier import RowCopier
 from gpsl.replica.coordinator.prefetch.horizons import ClientPlans
-from gpsl.replica.coordinator.prefetch.intervals import Interval
+from gpsl.replica.coordinator.prefetch.intervals import Interval, IntervalSet
 from gpsl.replica.coordinator.prefetch.lead import Target
 from gpsl.replica.coordinator.prefetch.store import RowStore, TransferEvent
-from gpsl.replica.coordinator.prefetch.streams import build_stream_key, find_allocation, get_first_rank
+from gpsl.replica.coordinator.prefetch.streams import (
+    StreamKey,
+    build_stream_key,
+    find_allocation,
+    get_first_rank,
+)
 from gpsl.replica.coordinator.prefetch.uploads import OpenUpload, UploadScheduler
 from gpsl.replica.coordinator.prefetch.weights import RowWeights, WeightsCache, has_final_weights
 from gpsl.replica.coordinator.prefetch.window_feeder import WindowFeeder
@@ -74,6 +80,8 @@ class Prefetcher:
         """The clients that may need a further request."""
         self._unreadable_details: dict[int, str] = {}
         self._accepted_bursts: dict[int, wire.RowFailure] = {}
+        self._burst_blocks: dict[StreamKey, IntervalSet] = {}
+        """Those whose last upload accepted a burst. Only their unreadable rows belong to it."""
 
     @property
     def is_active(self) -> bool:
@@ -162,6 +170,8 @@ class Prefetcher:
                 window.stored_rows.check_client(client)
             if event.unreadable_detail:
                 self._unreadable_details[client] = event.unreadable_detail
+            if upload:
+                self._update_burst_blocks(upload)
             if upload and not upload.session.has_failed_required_rows:
                 membership.timers.record_progress(client)
                 membership.problems.pop(client, None)
@@ -295,15 +305,38 @@ class Prefetcher:
         window = next((window for window in windows if client in window.missing_clients), None)
         if failure.outlier and window:
             leader.reports.hold_outlier(window, client, failure.outlier, now)
+        elif failure.outlier:
+            self._reduce_limit_margin(upload.transfer.stream.key, failure.outlier)
         elif failure.burst_size and leader.reports.classify_burst(window, client, failure, now):
             self._accepted_bursts[client] = failure
             if self._uploads.accept_burst(upload):
                 leader.membership.timers.record_progress(client)
 
+    def _reduce_limit_margin(self, key: StreamKey, outlier: wire.InputOutlier) -> None:
+        """Rows between a later epoch's provisional limit and its final one must not wait for its opening."""
+        run, client = self._leader.run, key.client
+        inventory = run.get_inventory(client, key.epoch)
+        if not (inventory and run.epoch and run.epoch.get_allocation(client)) or run.is_finished:
+            return
+        limits = inventory.allocation.max_input_magnitude, inventory.allocation.max_label_magnitude
+        if outlier.limit in limits and run.margin_reduction_counts.get(client, 0) < MAX_MARGIN_REDUCTIONS:
+            self._leader.proposer.propose(ReduceLimitMargin(client))
+
+    def _update_burst_blocks(self, upload: OpenUpload) -> None:
+        key, blocks = upload.transfer.stream.key, upload.transfer.destination
+        if upload.accepts_bursts:
+            self._burst_blocks.setdefault(key, IntervalSet()).add_interval(blocks.start, blocks.stop)
+        elif key in self._burst_blocks:
+            self._burst_blocks[key].remove_interval(blocks.start, upload.transfer.next_block)
+
     def _report_unreadable_rows(self, window: Window, client: int) -> None:
         assert self._leader.pipeline
         client_offsets = np.flatnonzero(window.selection.clients == client)
-        burst = self._accepted_bursts.get(client)
+        has_burst = any(
+            stream.key in self._burst_blocks and self._burst_blocks[stream.key].list_intervals(start, stop)
+            for stream, start, stop in window.stored_rows.list_runs(client)
+        )
+        burst = self._accepted_bursts.get(client) if has_burst else None
         result = UnreadableResult(
             client,
             window.spec.attempt,

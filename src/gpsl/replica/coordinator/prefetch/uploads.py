@@ -45,6 +45,7 @@ class OpenUpload(NamedTuple):
     transfer: Transfer
     is_required: bool
     session: "_Session"
+    accepts_bursts: bool
 
 
 @dataclasses.dataclass(slots=True)
@@ -93,7 +94,7 @@ class UploadScheduler:
         """Return None for a transfer that this scheduler has not requested."""
         if (upload := self._uploads.get(event.transfer_id)) is None:
             return None
-        transfer, is_required, session = upload
+        transfer, is_required, session, _ = upload
         if transfer.has_ended:
             del self._uploads[event.transfer_id]
             session.transfers.remove(transfer)
@@ -111,7 +112,7 @@ class UploadScheduler:
 
     def accept_burst(self, upload: OpenUpload) -> bool:
         """Repeat the request at once, with `accepts_bursts`. Return False if it was accepted before."""
-        (transfer, _, session), blocks = upload, upload.transfer.destination
+        transfer, session, blocks = upload.transfer, upload.session, upload.transfer.destination
         accepted = session.accepted_bursts.setdefault(transfer.stream, IntervalSet())
         if accepted.contains_interval(blocks.start, blocks.stop):
             return False
@@ -221,11 +222,13 @@ class UploadScheduler:
         client, transfer = stream.key.client, self._store.begin_transfer(stream, start, stop)
         session, gateway = self._states[client], self._sessions.get_gateway(client)
         assert gateway is not None
-        self._uploads[transfer.transfer_id] = OpenUpload(transfer, is_required, session)
+        accepted = session.accepted_bursts.get(stream)
+        accepts_bursts = bool(accepted and accepted.list_intervals(start, stop))
+        self._uploads[transfer.transfer_id] = OpenUpload(transfer, is_required, session, accepts_bursts)
         session.transfers.add(transfer)
         session.required_count += is_required
         session.ahead_count += not is_required
-        first_rank, accepted = start * block_format.row_count, session.accepted_bursts.get(stream)
+        first_rank = start * block_format.row_count
         request = wire.RowRequest(
             transfer.transfer_id,
             weights.version,
@@ -239,7 +242,7 @@ class UploadScheduler:
             wire.needs_pacing(
                 len(self._sessions), len(self._sessions) * (stop - start) * stream.file.block_bytes
             ),
-            accepts_bursts=bool(accepted and accepted.list_intervals(start, stop)),
+            accepts_bursts=accepts_bursts,
         )
         batches = self._batches[gateway]
         has_weights = self._sent_digests.get(gateway) == weights.digest

@@ -1,0 +1,60 @@
+"""A client of a run with a row store is not needed again for what it has had the chance to send."""
+
+import pytest
+from msgspec.structs import replace
+
+from gpsl.ledger import commands
+from tests.simulations.cluster import test_offline_clients
+from tests.simulations.cluster.test_frozen_runs import use_frozen_client_half  # noqa: F401
+from tests.simulations.cluster.test_liveness import disable_logging  # noqa: F401
+from tests.simulations.cluster.test_offline_clients import run_timetable, select_commands
+from tests.simulations.cluster.worker import HashWorker
+
+FIRST_CLIENT_LEAVES = [[(0, 90)], [(95, 1000)], [(95, 1000)]]
+
+
+@pytest.mark.parametrize("max_steps", [None, 8])
+def test_client_that_reports_first_may_have_nearly_all_samples(monkeypatch, max_steps):
+    monkeypatch.setattr(test_offline_clients, "SAMPLE_COUNTS", [900, 3, 3])
+    options = {"max_steps": max_steps} if max_steps else {}
+    simulation, _ = run_timetable(FIRST_CLIENT_LEAVES, batch_size=256, epochs=3, **options)
+    assert simulation.history.run.reference.step_count == (max_steps or 11)
+
+
+@pytest.mark.parametrize("fault", ["error", "wrong row", "wrong shape"])
+def test_failed_validation_upload_is_reported_and_repeated(monkeypatch, fault):
+    run_validation, problems = HashWorker.run_validation, []
+
+    def fail_at_first(worker, request):
+        reply = yield from run_validation(worker, request)
+        if worker._index == 2 and worker._client.simulation.cluster.scheduler.now < 25:
+            changes = {
+                "error": {"error": "OSError"},
+                "wrong row": {"first_row": 1},
+                "wrong shape": {"activations": memoryview(bytes(10**5))},
+            }
+            return replace(reply, **changes[fault])
+        return reply
+
+    def schedule_reads(simulation):
+        for time in (24, 85):
+            simulation.cluster.scheduler.schedule(
+                time, lambda: problems.append(simulation._status.leader.client_problems)
+            )
+
+    monkeypatch.setattr(HashWorker, "run_validation", fail_at_first)
+    _, records = run_timetable([[(90, 1000)], [(90, 1000)], [(0, 80)]], schedule_reads)
+    assert "its validation rows are not stored" in problems[0]["2"] and not problems[1]
+    assert [result.missing_clients for result in select_commands(records, commands.RecordEvaluation)] == [[]]
+
+
+@pytest.mark.parametrize(("magnitude", "entry_count"), [(60.0, 1), (99.0, 4)])
+def test_client_whose_inputs_are_just_below_the_limit_uploads_later_epochs(magnitude, entry_count):
+    def prepare_clients(simulation):
+        """Client 2 reports, but uploads only after client 0 has left."""
+        simulation.clients[0].input_magnitude, simulation.clients[2].defect = magnitude, "hang"
+        simulation.cluster.scheduler.schedule(125, setattr, simulation.clients[2], "defect", None)
+
+    _, records = run_timetable([[(0, 120)], [(0, 1000)], [(0, 1000)]], prepare_clients, epochs=3)
+    assert len(select_commands(records, commands.ReduceLimitMargin)) == entry_count
+    assert not select_commands(records, commands.AcceptInputs)
