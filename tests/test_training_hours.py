@@ -1,9 +1,9 @@
-from datetime import datetime
+from datetime import UTC, datetime
 
 import pytest
 
 from gpsl.errors import ConfigurationError
-from gpsl.training_hours import TrainingHours, have_overlap
+from gpsl.training_hours import TrainingHours, check_hours, have_overlap
 
 NIGHTS_AND_WEEKENDS = "Mon-Fri 19:00-06:30, sat-SUN 0:00 - 24:00"
 
@@ -52,3 +52,17 @@ def test_hours_need_a_time_zone(time_zone):
 def test_overlap_is_found_across_time_zones(tokyo_hours, is_overlapping):
     all_hours = [TrainingHours("Mon-Fri 19:00-06:00", "UTC"), TrainingHours(tokyo_hours, "Asia/Tokyo")]
     assert have_overlap(all_hours, 1.8e9) == is_overlapping
+
+
+@pytest.mark.parametrize("text", ["", "19:00-06:00"])
+@pytest.mark.parametrize("time_zone", ["localtime", "posixrules", "Berlin"])
+def test_zone_that_is_unknown_or_differs_between_hosts_is_refused(monkeypatch, text, time_zone):
+    known_zones = {"localtime": UTC, "posixrules": UTC, "Asia/Tokyo": UTC}
+    monkeypatch.setattr("gpsl.training_hours.find_time_zone", known_zones.get)
+    check_hours(text, "Asia/Tokyo")
+    with pytest.raises(ConfigurationError, match=f"not '{time_zone}'"):
+        check_hours(text, time_zone)
+
+
+def test_hours_may_have_any_space():
+    assert TrainingHours("Thu\u00a000:00\u202f-\u202f01:00", "UTC").find_next_start(0) is None

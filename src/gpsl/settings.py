@@ -149,6 +149,11 @@ class DeclaredRow(msgspec.Struct, frozen=True):
     value_count: int
 
 
+class ArchiveSegment(msgspec.Struct, frozen=True, array_like=True):
+    byte_count: PositiveInt
+    digest: bytes
+
+
 class TaskPackage(msgspec.Struct, frozen=True):
     """The signed description of a run's archive. See `gpsl.deployment.packages.signing`."""
 
@@ -163,6 +168,8 @@ class TaskPackage(msgspec.Struct, frozen=True):
     """The Unix time of the signature. It increases from run to run, so a client detects a replayed one."""
     single_replica_signature: bytes = b""
     """With this, the operator states that the cluster has no second replica to confirm `signed_at_ms`."""
+    segments: tuple[ArchiveSegment, ...] = ()
+    """The archive's consecutive parts. They only shorten a download, so the signature does not cover them."""
 
 
 class RunSettings(Table, frozen=True):
@@ -384,9 +391,11 @@ def decode_task_value(value: Any) -> Any:
 
 
 def _encode_task_value(value: Any) -> Any:
-    """Keep dates, times and non-finite numbers as TOML literals, because JSON and MessagePack change them."""
-    if isinstance(value, datetime.date | datetime.time) or (
-        isinstance(value, float) and not math.isfinite(value)
+    """Keep the values that JSON or MessagePack would change or refuse as TOML literals."""
+    if (
+        isinstance(value, datetime.date | datetime.time)
+        or (isinstance(value, float) and not math.isfinite(value))
+        or (isinstance(value, int) and not -(2**63) <= value < 2**64)
     ):
         return {_LITERAL_KEY: str(value)}
     if isinstance(value, dict):

@@ -25,14 +25,12 @@ class _Range(NamedTuple):
 class TrainingHours:
     def __init__(self, text: str, time_zone: str, table: str = "cluster.") -> None:
         """An empty `text` means all hours. `table` precedes the names of the settings in an error."""
-        self._ranges = [_parse_range(part.strip(), table) for part in text.split(",")] if text else []
-        try:
-            self._zone = ZoneInfo(time_zone) if text else None
-        except (ZoneInfoNotFoundError, ValueError, OSError) as error:
-            raise ConfigurationError(
-                f"{table}training_hours needs a {table}time_zone such as 'Europe/Berlin' or 'UTC', "
-                f"not {time_zone!r}"
-            ) from error
+        self._ranges = (
+            [_parse_range(" ".join(part.split()), table) for part in text.split(",")] if text else []
+        )
+        self._zone = find_time_zone(time_zone) if text else None
+        if text and self._zone is None:
+            raise _build_time_zone_error(time_zone, table)
 
     def find_next_start(self, now: float) -> datetime | None:
         """Return None if the Unix time `now` is within the hours."""
@@ -52,6 +50,32 @@ class TrainingHours:
         while datetime.fromtimestamp(start.timestamp(), self._zone) != start:  # The clock skips it.
             start += timedelta(seconds=60 - start.second)
         return start.replace(fold=local_time.fold)
+
+
+def find_time_zone(name: str) -> ZoneInfo | None:
+    """Return None if this host's time zone database lacks `name`."""
+    try:
+        return ZoneInfo(name)
+    except (ZoneInfoNotFoundError, ValueError, OSError):
+        return None
+
+
+def is_portable_time_zone(name: str) -> bool:
+    """Return whether this host knows `name`, and it is no link that each host directs to its own zone."""
+    return name.rpartition("/")[2] not in ("localtime", "posixrules") and find_time_zone(name) is not None
+
+
+def check_hours(text: str, time_zone: str, table: str = "cluster.") -> None:
+    """Raise `ConfigurationError` unless a user's values are valid, and mean the same times on every host."""
+    TrainingHours(text, time_zone, table)
+    if time_zone and not is_portable_time_zone(time_zone):
+        raise _build_time_zone_error(time_zone, table)
+
+
+def _build_time_zone_error(time_zone: str, table: str) -> ConfigurationError:
+    return ConfigurationError(
+        f"{table}training_hours needs a {table}time_zone such as 'Europe/Berlin' or 'UTC', not {time_zone!r}"
+    )
 
 
 def have_overlap(all_hours: Sequence[TrainingHours], now: float) -> bool:

@@ -4,10 +4,12 @@ from unittest import mock
 
 import pytest
 import uvloop
+from msgspec.structs import replace
 
 from gpsl.cli.run_wait import follow_run
 from gpsl.deployment.operator import NoLeaderError, Operator
 from gpsl.errors import GpslError
+from gpsl.ledger.commands import RecordEvaluation
 from gpsl.ledger.epoch_loss import EpochLoss
 from gpsl.ledger.run_state import Checkpoint
 from gpsl.ledger.state import PastRun
@@ -87,3 +89,25 @@ def test_repeated_request_names_the_run_of_its_first_attempt():
     operator.timeout_s = 60.0
     uvloop.run(operator.call_leader(api.StopRun(), api.Done))
     assert [call.args[1].run_id for call in operator.call_replica.call_args_list] == ["01", "01"]
+
+
+def build_finished_status(run_id, **fields):
+    status = replace(build_status(run_id), **fields)
+    status.run.phase = "finished"
+    return status
+
+
+def test_wait_follows_the_queue_through_deletions_and_additions(capsys):
+    statuses = [replace(build_status("01"), queued_run_ids=ids) for ids in (("02", "03"), ("02",), ())]
+    statuses += [build_finished_status("01", queued_run_ids=("04",)), build_finished_status("04")]
+    operator = build_operator(statuses, [])
+    follow_run(operator, "01", None, awaits_queue=True)
+    assert operator.get_leader_status.call_count == len(statuses) and "finished" in capsys.readouterr().out
+
+
+def test_wait_needs_the_task_only_for_a_missing_final_evaluation():
+    status = build_finished_status("01", problem="No module named 'study'")
+    with pytest.raises(GpslError, match=r"without a final evaluation.*No module named 'study'"):
+        follow_run(build_operator([status] * 9, []), "01", None)
+    status.run.evaluation = RecordEvaluation(status.run.committed_steps, 0, {}, [], [], "")
+    follow_run(build_operator([status], []), "01", None)

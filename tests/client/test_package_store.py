@@ -1,12 +1,14 @@
 """A client extracts only a complete, signed package that its policy allows."""
 
+from random import Random
+
 import pytest
 from msgspec.structs import replace
 
 from gpsl.client.package_confirmations import UnconfirmedPackageError
 from gpsl.client.package_store import PackageStore
 from gpsl.client.policy import ClientPolicy, PolicyError
-from gpsl.deployment.packages.archive import PackageError, encode_archive
+from gpsl.deployment.packages.archive import PackageError, encode_archive, list_segments
 from gpsl.deployment.packages.signing import (
     CorruptPackageError,
     compute_package_id,
@@ -142,3 +144,47 @@ def test_only_the_operators_statement_replaces_the_second_replica(tmp_path, sett
         with pytest.raises(UnconfirmedPackageError):
             store.request_package(unconfirmed)
     assert store.request_package(later) is None
+
+
+def sign_files(directory, files):
+    settings = sign_settings(directory, RunSettings(), archive := encode_archive(files))
+    return replace(settings, package=replace(settings.package, segments=list_segments(archive))), archive
+
+
+def count_downloaded_bytes(directory, settings, archive):
+    """The client restarts after each part."""
+    byte_count = 0
+    while request := (store := open_store(directory)).request_package(settings):
+        content = memoryview(archive)[request.offset : request.end_offset][:50_000]
+        store.add_part(PackagePart(request.digest, request.offset, content))
+        byte_count += len(content)
+    assert store.read_signed_archive(settings) == archive
+    assert {path.stem for path in directory.glob("state/package/*")} == {
+        "settings",
+        settings.package.digest.hex(),
+    }
+    return byte_count
+
+
+@pytest.mark.parametrize("is_damaged", [False, True])
+@pytest.mark.parametrize("changes", [{"m.py": b"2"}, {"m.py": b"longer", "0": b""}, {"z": bytes(70_000)}])
+def test_unchanged_files_are_not_downloaded_again(tmp_path, changes, is_damaged):
+    random = Random(0)
+    files = {"a": random.randbytes(90_000), "m.py": b"1", "z": random.randbytes(70_000)}
+    first_settings, first_archive = sign_files(tmp_path, files)
+    assert count_downloaded_bytes(tmp_path, first_settings, first_archive) == len(first_archive)
+    if is_damaged:
+        path = tmp_path / "state" / "package" / first_settings.package.digest.hex()
+        path.write_bytes(first_archive.replace(files["a"][:8], bytes(8)))
+    expected_count = sum(map(len, changes.values())) + is_damaged * len(files["a"])
+    assert 0 <= count_downloaded_bytes(tmp_path, *sign_files(tmp_path, files | changes)) - expected_count < 99
+
+
+def test_wrong_segments_cost_only_a_second_download(tmp_path):
+    first_settings, first_archive = sign_files(tmp_path, {"a": bytes(90_000)})
+    count_downloaded_bytes(tmp_path, first_settings, first_archive)
+    settings, archive = sign_files(tmp_path, {"a": b"1" * 90_000})
+    settings = replace(settings, package=replace(settings.package, segments=first_settings.package.segments))
+    with pytest.raises(CorruptPackageError):
+        open_store(tmp_path).request_package(settings)
+    assert count_downloaded_bytes(tmp_path, settings, archive) == len(archive)

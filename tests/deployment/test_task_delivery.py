@@ -150,6 +150,19 @@ def test_local_task_runs_no_delivered_code_and_a_policy_limits_the_download(tmp_
 
 
 @pytest.mark.slow
+def test_client_without_a_task_reports_its_policy(tmp_path, monkeypatch):
+    write_task(tmp_path, "first")
+    with Deployment(tmp_path, 1, ["local"]) as deployment:
+        deployment.start_replica(0)
+        deployment.get_data_directory("local").mkdir(parents=True, exist_ok=True)
+        monkeypatch.setattr("tests.cli.harness.REPOSITORY_ROOT", tmp_path)
+        deployment.start_client("local")
+        deployment.wait_for_leader()
+        deployment.run_operator("run", "start", *list_task_options(deployment, "first", 4), "--no-check")
+        wait_for_problem(deployment, "local", 'its policy has task_source = "local"')
+
+
+@pytest.mark.slow
 def test_revoked_package_computes_no_further_step_until_it_is_approved_again(tmp_path):
     write_task(tmp_path, "first")
     with Deployment(tmp_path, 1, ["approving"]) as deployment:

@@ -1,5 +1,6 @@
 """`gpsl client`."""
 
+import logging
 import os
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -16,6 +17,10 @@ if TYPE_CHECKING:
     from gpsl.client.policy import ClientPolicy
     from gpsl.deployment.bundle import Bundle
     from gpsl.settings import RunSettings
+
+
+class _MissingTaskError(TaskError):
+    pass
 
 
 def run_client(
@@ -114,8 +119,14 @@ def run_client(
     directory = WorkingDirectory()
     if restart_state is None and policy.task_source == "local":
         delivery_hint = 'pass a --policy whose task_source is not "local"'
-        with directory, _explain_missing_task(client_config.task_name, delivery_hint):
-            import_task_class(client_config.task_name)
+        try:
+            with directory, _explain_missing_task(client_config.task_name, delivery_hint):
+                import_task_class(client_config.task_name)
+        except _MissingTaskError as error:
+            if task:
+                raise
+            # The clinic may expect a package. The client connects, so that the operator sees the cause.
+            logging.getLogger(__name__).error("%s", error)
     process = ProcessContext(select_device(device), directory, environment, restart_state)
     if leave:
         run_event_loop(leave_run(client_config, process, timeout_s))
@@ -133,7 +144,7 @@ def _explain_missing_task(task_name: str, delivery_hint: str) -> Iterator[None]:
         cause, module_name = error.__cause__, task_name.partition(":")[0]
         if not (isinstance(cause, ModuleNotFoundError) and f"{module_name}.".startswith(f"{cause.name}.")):
             raise
-        raise TaskError(
+        raise _MissingTaskError(
             f"{error}. Put the Task in the working directory or on PYTHONPATH. If the operator delivers it, "
             + delivery_hint
         ) from cause

@@ -18,7 +18,8 @@ from gpsl.cli.common import (
 from gpsl.cli.metrics import show_metrics
 from gpsl.cli.run_compare import compare_runs
 from gpsl.cli.run_list import delete_run, list_runs
-from gpsl.cli.run_package import pack_task, renew_package, sign_task, write_task_files
+from gpsl.cli.run_package import pack_task, renew_package, write_task_files
+from gpsl.cli.run_signatures import renew_signatures
 from gpsl.cli.run_start import PauseStepOption, start_run
 from gpsl.cli.run_wait import wait_for_run
 from gpsl.cli.status import (
@@ -143,25 +144,12 @@ def renew_signature(
     ] = None,
     timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S,
 ) -> None:
-    """Sign the current run's Task package again, after `gpsl reissue` or a restore of all replicas."""
+    """Sign the package of the current or of queued runs again, after `gpsl reissue` or a restore."""
     from gpsl.deployment.cluster_file import load_cluster_file
-    from gpsl.deployment.packages.signing import compute_package_id
-    from gpsl.protocol import operator_messages as api
 
     operator = load_operator(bundle, timeout_s)
-    runs = call_leader(operator, api.ListRuns(), api.RunList).runs
-    if not (runs and (stored_package := runs[-1].settings.package)):
-        raise GpslError("the cluster has no current run with a Task package")
     settings = load_cluster_file(cluster_path, overrides or []).get_run_settings()
-    archive = pack_task(task_dir, settings, example_data)
-    settings = sign_task(settings, archive, stored_package.row, bundle, operator)
-    if settings.package is None or compute_package_id(settings) != compute_package_id(runs[-1].settings):
-        raise GpslError(
-            "--task-dir, training.task or the [task] table differs from the run's package; "
-            "`gpsl run files` writes the run's files"
-        )
-    call_leader(operator, api.SignPackage(settings.package, run_id=runs[-1].run_id.hex()), api.Done)
-    print_lines("The run has the new signature. If it is paused, `gpsl run resume` continues it.")
+    renew_signatures(operator, settings, pack_task(task_dir, settings, example_data), bundle)
 
 
 app.command("compare")(compare_runs)

@@ -79,6 +79,9 @@ def pack_task(task_dir: Path, settings: "RunSettings", example_data: Path | None
 def sign_task(
     settings: "RunSettings", archive: bytes, row: "DeclaredRow | None", bundle: Path, operator: "Operator"
 ) -> "RunSettings":
+    from msgspec.structs import replace
+
+    from gpsl.deployment.packages.archive import list_segments
     from gpsl.deployment.packages.signing import compute_package_id, sign_package, sign_single_replica
     from gpsl.protocol import operator_messages as api
     from gpsl.transport.signatures import Signer
@@ -87,6 +90,8 @@ def sign_task(
     signed_at_ms = _choose_signing_time_ms(call_leader(operator, api.ListRuns(), api.RunList))
     signer = Signer(Credentials.from_directory(bundle))
     settings = sign_package(settings, archive, row, signer, signed_at_ms)
+    assert settings.package
+    settings = replace(settings, package=replace(settings.package, segments=list_segments(archive)))
     if len(operator.replicas.target_ids) == 1:
         settings = sign_single_replica(settings, signer)
     print_lines(f"Signed Task package {compute_package_id(settings)}.")

@@ -106,6 +106,10 @@ def build_request(
     weights = _read_initial_weights(weights_path, weights_label) if weights_path else None
     archive = pack_task(task_dir, settings, example_data) if task_dir else None
     with install_temporarily(archive, settings.training.task) if archive else contextlib.nullcontext():
+        if archive:
+            from gpsl.model.package_imports import check_hidden_modules  # It imports PyTorch.
+
+            check_hidden_modules()
         if checks_task:
             _check_task(settings, weights, weights_label)
         if archive:
@@ -199,6 +203,7 @@ def _check_task(settings: "RunSettings", weights: bytes | None, weights_label: s
     import torch
 
     from gpsl.model.loading import convert_task_errors, import_task_class, load_task
+    from gpsl.model.package_imports import check_hidden_modules
     from gpsl.replica.trainer.evaluation.evaluator import has_validation
     from gpsl.replica.trainer.state.halves import SplitModel
     from gpsl.settings import PipelineSettings
@@ -208,6 +213,7 @@ def _check_task(settings: "RunSettings", weights: bytes | None, weights_label: s
     except TaskError as error:
         if not isinstance(error.__cause__, ModuleNotFoundError):
             raise
+        check_hidden_modules(error.__cause__.name or "")
         print_lines(f"note: the Task is not checked on this host: {error.__cause__}", to_stderr=True)
         return
     torch.set_num_threads(1)  # More threads are far slower on busy cores.

@@ -30,7 +30,7 @@ from gpsl.source_code import CODE_MISMATCH, SERVER_VALUE_CHANGE
 if TYPE_CHECKING:
     from gpsl.deployment.operator import Operator
     from gpsl.ledger.state import PastRun
-    from gpsl.protocol.operator_messages import LeaderStatus
+    from gpsl.protocol.operator_messages import LeaderStatus, ReplicaStatus
 
 POLL_INTERVAL_S = 0.5
 PROGRESS_INTERVAL_S = 10.0
@@ -52,11 +52,11 @@ def wait_for_run(
     status = call_leader(operator, api.GetStatus(), api.ReplicaStatus)
     if status.run is None:
         raise GpslError("the cluster has no run; `gpsl run start` starts one")
-    run_id = status.queued_run_ids[-1] if status.queued_run_ids and step is None else status.run.run_id
+    run_id = status.run.run_id
     if run_prefix:
         run_list = call_leader(operator, api.ListRuns(), api.RunList)
         run_id = select_run([*run_list.runs, *run_list.queued_runs], run_prefix).run_id.hex()
-    follow_run(operator, run_id, step)
+    follow_run(operator, run_id, step, awaits_queue=step is None and not run_prefix)
 
 
 def format_order_seed(seed: int) -> str:
@@ -87,17 +87,36 @@ def _describe_blocking_refusal(step_count: int, leader: "LeaderStatus") -> str:
     return ""
 
 
-def follow_run(operator: "Operator", run_id: str, step: int | None) -> None:
-    """Poll through any number of failovers. Interrupting this does not affect the run."""
+def _describe_blocked_evaluation(status: "ReplicaStatus") -> str:
+    """Only its Task tells whether a finished run without a final result validates."""
+    run = status.run
+    if not (run and run.phase == "finished" and status.problem) or status.awaits_final_evaluation:
+        return ""
+    if run.evaluation and run.evaluation.step == run.committed_steps:
+        return ""
+    return (
+        f"run {run.run_id} has finished without a final evaluation, and replica {status.replica_id} cannot "
+        f"compute one: {status.problem}"
+    )
+
+
+def follow_run(operator: "Operator", run_id: str, step: int | None, awaits_queue: bool = False) -> None:
+    """Poll through any number of failovers. Interrupting this does not affect the run.
+
+    With `awaits_queue`, each poll selects the last queued run, or else the current one.
+    """
     from gpsl.protocol import operator_messages as api
 
     unblocked_at = time.monotonic()
     next_progress_at = time.monotonic() + PROGRESS_INTERVAL_S
     reported_skips: dict[str, str] = {}
+    had_queue = awaits_queue
     while True:
         status = call_leader(operator, api.GetStatus(), api.ReplicaStatus)
         run, leader = status.run, status.leader
         if run:
+            if awaits_queue and (status.queued_run_ids or had_queue):
+                run_id, had_queue = (run.run_id, *status.queued_run_ids)[-1], bool(status.queued_run_ids)
             if run.predecessor and run.predecessor.run_id == run_id:
                 print_lines(f"{run.predecessor}; waiting for run {run.run_id}, which replaces it")
                 print_lines(format_order_seed(run.sample_order_seed))
@@ -112,11 +131,16 @@ def follow_run(operator: "Operator", run_id: str, step: int | None) -> None:
             if run.error and not run.is_stopped:
                 subject = "the run" if is_current else f"run {run.run_id}, which precedes it in the queue,"
                 raise GpslError(f"{subject} is paused after step {run.committed_steps}: {run.error}")
-            if not (refusal := leader and _describe_blocking_refusal(run.committed_steps, leader)):
+            if leader:
+                refusal = _describe_blocking_refusal(run.committed_steps, leader)
+            else:
+                refusal = _describe_blocked_evaluation(status)
+            if not refusal:
                 unblocked_at = time.monotonic()
             elif time.monotonic() >= unblocked_at + operator.timeout_s:
                 raise GpslError(refusal)
-            if is_current and run.phase == "finished" and leader and not leader.is_evaluating:
+            is_evaluating = leader.is_evaluating if leader else status.awaits_final_evaluation or refusal
+            if is_current and run.phase == "finished" and not is_evaluating:
                 if run.evaluation and run.evaluation.error:
                     print_lines(f"The final evaluation failed: {run.evaluation.error}", to_stderr=True)
                 break

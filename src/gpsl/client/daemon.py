@@ -21,6 +21,7 @@ import torch
 from gpsl.client.connection.protocol import ClientProtocol, Priority, Worker
 from gpsl.client.connection.runner import ClientConfig, ClientRunner, ComputeResources, Dialer
 from gpsl.client.package_store import PackageStore
+from gpsl.client.policy import PolicyError
 from gpsl.client.records import read_client_names
 from gpsl.client.restart import STOP_SIGNALS, RestartState, restart_process
 from gpsl.client.task_scope import call_task_code
@@ -159,6 +160,10 @@ class _SingleRunRunner(_LoggingRunner):
         if self._packages and self._package_id is None:
             self._install_task(self._packages, announcement.settings)
         self._run_id = announcement.run_id
+        if self._import_error and announcement.settings.package and self._packages is None:
+            raise PolicyError(
+                'its policy has task_source = "local", and it cannot import an installed copy of the Task'
+            ) from self._import_error
         if self._import_error:
             raise self._import_error
         worker = super().open_worker(announcement)

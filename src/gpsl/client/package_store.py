@@ -4,7 +4,8 @@ Under the state directory:
 
     package/settings.json   `RunSettings` of the latest run whose package is complete
     package/DIGEST.partial  the leading bytes of the archive, from which a download continues
-    package/DIGEST          the archive. It is not synced, since every use verifies it
+    package/DIGEST          the archive. It is not synced, since every use verifies it. The previous one
+                            stays until the next is complete, and supplies their common parts
     delivered-task/         its files, which each process of the client extracts anew
     approved/PACKAGE_ID     an empty file for each approval
     signing-time            the latest `signed_at_ms` that a replica has announced
@@ -19,12 +20,14 @@ import contextlib
 import hashlib
 import os
 import re
+from collections.abc import Collection
 from pathlib import Path
 
 import msgspec
 from cryptography import x509
 
 from gpsl.client.package_confirmations import PackageConfirmations, UnconfirmedPackageError
+from gpsl.client.package_reuse import ReusableRange, find_reusable_ranges
 from gpsl.client.policy import ClientPolicy, PolicyError
 from gpsl.deployment.packages.archive import TASK_DIRECTORY_NAME, PackageError, install_archive
 from gpsl.deployment.packages.signing import (
@@ -59,7 +62,9 @@ class PackageStore:
         self._authority = authority
         self._policy = policy
         self._download: TaskPackage | None = None
-        self._offset = 0
+        self._offset = self._end_offset = 0
+        self._reusable_ranges: dict[bytes, list[ReusableRange]] = {}
+        """By the digest of the archive that is being downloaded."""
 
     def request_package(self, settings: RunSettings) -> PackageRequest | None:
         """Return the request for what is missing, or None if the run's Task may be loaded."""
@@ -69,34 +74,72 @@ class PackageStore:
         verify_signature(settings, self._authority)
         self._record_signing_time(package.signed_at_ms)
         archive_path, partial_path = self._get_paths(package)
-        if not (archive_path.exists() or partial_path.exists()):
-            self._delete_files()  # Also if the policy refuses the new package.
-        self._policy.check_settings(settings)
-        if archive_path.exists():
-            self._write_settings(settings)
-            self._check_approval(settings)
-            return None
-        if not (partial_path.exists() and partial_path.stat().st_size < package.byte_count):
-            create_directory(self._directory, 0o700)
-            partial_path.write_bytes(b"")
-        self._download, self._offset = package, partial_path.stat().st_size
-        return PackageRequest(package.digest, self._offset)
+        is_new = not (archive_path.exists() or partial_path.exists())
+        try:
+            self._policy.check_settings(settings)
+        except PolicyError:
+            if is_new:
+                self._delete_files()
+            raise
+        if is_new:
+            self._reusable_ranges = {}
+            self._delete_files({item.path for item in self._get_reusable_ranges(package)})
+        if not archive_path.exists() and (request := self._continue_download(package)):
+            return request
+        self._write_settings(settings)
+        self._check_approval(settings)
+        return None
 
     def add_part(self, part: PackagePart) -> bool:
-        """Return whether `part` completes the archive. Parts of an earlier request are ignored."""
+        """Return whether `part` completes the request. Parts of an earlier request are ignored."""
         package = self._download
         if package is None or (part.digest, part.offset) != (package.digest, self._offset):
             return False
         self._download = None  # An error ends the download.
-        archive_path, partial_path = self._get_paths(package)
-        with partial_path.open("ab") as output:
-            self._offset += output.write(part.content[: package.byte_count - self._offset])
-        if self._offset < package.byte_count:
+        with self._get_paths(package)[1].open("ab") as output:
+            self._offset += output.write(part.content[: self._end_offset - self._offset])
+        if self._offset < self._end_offset:
             self._download = package
             return False
+        if self._offset == package.byte_count:
+            self._complete_download(package)
+        return True
+
+    def _continue_download(self, package: TaskPackage) -> PackageRequest | None:
+        """Append what the previous archive has at this offset. Return None if that completes the archive."""
+        partial_path = self._get_paths(package)[1]
+        if not (partial_path.exists() and partial_path.stat().st_size < package.byte_count):
+            create_directory(self._directory, 0o700)
+            partial_path.write_bytes(b"")
+        offset, ranges = partial_path.stat().st_size, self._get_reusable_ranges(package)
+        with partial_path.open("ab") as output:
+            for item in ranges:
+                if item.start <= offset < item.end:
+                    try:
+                        content = item.read_content(offset)
+                    except OSError:
+                        break
+                    offset += output.write(content)
+        if offset == package.byte_count:
+            self._complete_download(package)
+            return None
+        end_offset = next((item.start for item in ranges if item.start > offset), None)
+        self._download, self._offset, self._end_offset = package, offset, end_offset or package.byte_count
+        return PackageRequest(package.digest, offset, end_offset)
+
+    def _get_reusable_ranges(self, package: TaskPackage) -> list[ReusableRange]:
+        if package.digest not in self._reusable_ranges:
+            paths = [path for path in self._list_archives() if not path.suffix]
+            self._reusable_ranges = {package.digest: find_reusable_ranges(package, paths)}
+        return self._reusable_ranges[package.digest]
+
+    def _complete_download(self, package: TaskPackage) -> None:
+        """The previous archive is deleted first, so that the retry of a corrupt download reuses nothing."""
+        archive_path, partial_path = self._get_paths(package)
+        self._reusable_ranges = {}
+        self._delete_files({partial_path})
         self._read_verified_file(package, partial_path)
         partial_path.rename(archive_path)
-        return True
 
     def install_task(self, settings: RunSettings) -> None:
         """Make the run's package importable. For a run without one, delete that of the previous run."""
@@ -149,17 +192,20 @@ class PackageStore:
             create_directory(self._signing_time_path.parent, 0o700)
             write_file_atomically(self._signing_time_path, b"%d" % signed_at_ms)
 
-    def _delete_files(self) -> None:
+    def _delete_files(self, kept_paths: Collection[Path] = ()) -> None:
         """Delete only what this class has written. The next run tries again after an error."""
         with contextlib.suppress(OSError):
             delete_owned_directory(self.task_directory)
         with contextlib.suppress(OSError):
             if self.read_settings():
                 self._settings_path.unlink()
-            for path in self._directory.iterdir():
-                if _ARCHIVE_NAME_PATTERN.fullmatch(path.name):
+            for path in self._list_archives():
+                if path not in kept_paths:
                     path.unlink()
             self._directory.rmdir()
+
+    def _list_archives(self) -> list[Path]:
+        return [path for path in self._directory.glob("*") if _ARCHIVE_NAME_PATTERN.fullmatch(path.name)]
 
     def _write_settings(self, settings: RunSettings) -> None:
         if (stored_settings := self.read_settings()) is None:

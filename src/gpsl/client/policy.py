@@ -7,7 +7,7 @@ from msgspec import Meta
 
 from gpsl.errors import ConfigurationError
 from gpsl.settings import PositiveInt, RunSettings, Table, load_toml
-from gpsl.training_hours import TrainingHours
+from gpsl.training_hours import TrainingHours, check_hours
 
 TaskSource = Literal["local", "approved", "signed"]
 
@@ -56,7 +56,8 @@ class ClientPolicy(Table, frozen=True):
 def load_policy(path: Path | None) -> ClientPolicy:
     policy = load_toml(path, ClientPolicy) if path else ClientPolicy()
     try:
-        policy.parse_hours()
+        if policy.training_hours:
+            check_hours(policy.training_hours, policy.time_zone, table="")
     except ConfigurationError as error:
         raise ConfigurationError(f"{path}: {error}") from error
     return policy

@@ -31,6 +31,8 @@ class ClientEntry(msgspec.Struct):
     last_serial: int = 0
     """That of the latest registration, even if it is revoked."""
     policy: commands.DeclaredPolicy = commands.DeclaredPolicy()
+    revocation_digest: bytes = b""
+    """Identifies the last `RevokeClient` entry, until a readmission."""
 
     def get_expiry(self) -> datetime | None:
         """Return the expiry of the oldest valid certificate, which the use of a later one would revoke."""
@@ -98,14 +100,24 @@ class ClusterState(msgspec.Struct):
                 return Effects(tuple(self._delete_sample_results()))
             case commands.RestoreRevocations():
                 self._restore_revocations(command.revocations)
+                for client, serial in command.readmissions:
+                    self.clients[client].serials.append(serial)
+                    self._lift_drop(client)
             case commands.RevokeCertificates():
                 self._revoke_serials(command.client, command.serials, payload)
             case commands.RevokeClient():
-                self._revoke_serials(command.client, self.clients[command.client].serials, payload)
+                entry = self.clients[command.client]
+                former_digest = b"" if entry.serials else entry.revocation_digest
+                entry.revocation_digest = _hash_entry(former_digest + payload)
+                self._revoke_serials(command.client, entry.serials, payload)
             case commands.StartRun():
                 return self._start_run(command)
             case commands.QueueRun():
                 self.queued_runs.append(command.start)
+            case commands.SignPackage() if command.queued_run_id:
+                index = [start.run_id for start in self.queued_runs].index(command.queued_run_id)
+                settings = command.update_settings(self.queued_runs[index].settings)
+                self.queued_runs[index] = msgspec.structs.replace(self.queued_runs[index], settings=settings)
             case commands.ReopenRun():
                 return self._reopen_run(command)
             case commands.DeleteRun():
@@ -161,7 +173,25 @@ class ClusterState(msgspec.Struct):
             return self.clients
         preview = ClusterState(clients=copy.deepcopy(self.clients), revocations=list(self.revocations))
         preview._restore_revocations(revocations)
+        for client, serial in self.find_lost_readmissions(revocations):
+            preview.clients[client].serials.append(serial)
         return preview.clients
+
+    def find_lost_readmissions(self, lost: list[commands.Revocation]) -> list[tuple[int, int]]:
+        """Return each revoked client with a serial number that only the revocations in `lost` admit.
+
+        A readmission has amended the client's last revocation. One without an amendment is more recent.
+        """
+        revocations = [*self.revocations, *lost]
+        before, after = self.find_replacements(), ClusterState(revocations=revocations).find_replacements()
+        amended_digests = {b"", *(item.entry_digest for item in revocations if item.remaining_serials)}
+        return [
+            (client, serial)
+            for client, entry in enumerate(self.clients)
+            if not entry.serials and entry.revocation_digest in amended_digests
+            for serial in _resolve_serials([entry.last_serial], after)
+            if serial not in _resolve_serials([entry.last_serial], before)
+        ]
 
     def encode_snapshot(self) -> bytes:
         return msgspec.msgpack.encode(self, enc_hook=_encode_array)
@@ -310,7 +340,7 @@ class ClusterState(msgspec.Struct):
         )
 
     def _revoke_serials(self, client: int, serials: list[int], payload: bytes) -> None:
-        entry, digest = self.clients[client], hashlib.sha256(payload).digest()[:8]
+        entry, digest = self.clients[client], _hash_entry(payload)
         entry.serials = [serial for serial in entry.serials if serial not in serials]
         if serials:
             self.revocations.append(commands.Revocation(digest, tuple(serials), tuple(entry.serials)))
@@ -320,12 +350,7 @@ class ClusterState(msgspec.Struct):
         self.revocations += revocations
         replacements = self.find_replacements()
         for entry in self.clients:
-            stack, visited_serials = entry.serials[::-1], []
-            while stack:  # Depth first, so that the oldest certificate stays first.
-                if (serial := stack.pop()) not in visited_serials:
-                    visited_serials.append(serial)
-                    stack += reversed(replacements.get(serial, []))
-            entry.serials = [serial for serial in visited_serials if serial not in replacements]
+            entry.serials = _resolve_serials(entry.serials, replacements)
 
     def _add_serial(self, entry: ClientEntry, serial: int) -> None:
         """Amend the revocations that would otherwise undo this registration after a restore."""
@@ -335,8 +360,12 @@ class ClusterState(msgspec.Struct):
             for revocation in self.revocations
             if not serials.isdisjoint(revocation.serials)
         )
+        if entry.revocation_digest not in (b"", *(item.entry_digest for item in self.revocations)):
+            # That entry was for a revoked client, so it has left no revocation to amend.
+            revocation = commands.Revocation(entry.revocation_digest, (entry.last_serial,), (serial,))
+            self.revocations.append(revocation)
         entry.serials.append(serial)
-        entry.last_serial = serial
+        entry.last_serial, entry.revocation_digest = serial, b""
 
     def _register_clients(self, command: commands.RegisterClients, payload: bytes) -> None:
         indices, expires_at = self.get_client_indices(), command.expires_at
@@ -355,9 +384,27 @@ class ClusterState(msgspec.Struct):
                 entry.expiries[serial] = expires_at
             if command.revokes_others:
                 self._revoke_serials(client, [other for other in entry.serials if other != serial], payload)
-            for run in filter(None, (self.run, self.suspended_run) if command.lifts_drop else ()):
-                if (departure := run.departures.get(client)) and departure.reason in ("operator", "revoked"):
-                    run.departures[client] = msgspec.structs.replace(departure, may_return=True)
+            if command.lifts_drop:
+                self._lift_drop(client)
+
+    def _lift_drop(self, client: int) -> None:
+        for run in filter(None, (self.run, self.suspended_run)):
+            if (departure := run.departures.get(client)) and departure.reason in ("operator", "revoked"):
+                run.departures[client] = msgspec.structs.replace(departure, may_return=True)
+
+
+def _hash_entry(payload: bytes) -> bytes:
+    return hashlib.sha256(payload).digest()[:8]
+
+
+def _resolve_serials(serials: list[int], replacements: dict[int, list[int]]) -> list[int]:
+    """Return the valid serial numbers among `serials` and their direct and indirect `replacements`."""
+    stack, visited_serials = serials[::-1], []
+    while stack:  # Depth first, so that the oldest certificate stays first.
+        if (serial := stack.pop()) not in visited_serials:
+            visited_serials.append(serial)
+            stack += reversed(replacements.get(serial, []))
+    return [serial for serial in visited_serials if serial not in replacements]
 
 
 def fold_client_name(name: str) -> str:

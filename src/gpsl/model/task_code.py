@@ -89,6 +89,19 @@ def read_task_code(task_module_name: str, executed_files: list[SourceFile]) -> T
     return TaskCode(sorted(set(files)), _compute_former_digest(task_module_name, executed_files))
 
 
+def list_top_level_imports(directory: Path, task_module_name: str) -> set[str]:
+    """Return the top-level names that the Task imports, if `directory` supplies all modules that it has."""
+    names = [task_module_name]
+    for name in names:
+        imported_names = [name.rpartition(".")[0]]
+        location = directory.joinpath(*name.split("."))
+        for path in (Path(f"{location}.py"), location / "__init__.py"):
+            with contextlib.suppress(OSError, ValueError):
+                imported_names += _list_imported_names(SourceFile(name, path, path.read_bytes()))
+        names += [item for item in dict.fromkeys(imported_names) if item and item not in names]
+    return set(map(_get_package, names))
+
+
 def _read_source_file(module_name: str, spec: ModuleSpec) -> SourceFile | None:
     """Return None if the file cannot be read. The loader of `spec` also reads from a zip archive."""
     loader: Any = spec.loader

@@ -12,6 +12,8 @@ class PackageRequest(Message, tag="PackageRequest"):
 
     digest: bytes
     offset: Annotated[int, Meta(ge=0)]
+    end_offset: int | None = None
+    """Exclusive. None for the end of the archive."""
 
 
 class PackageProgress(Message, tag="PackageProgress"):

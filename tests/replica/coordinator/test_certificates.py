@@ -102,6 +102,24 @@ def test_late_report_does_not_undo_a_revocation_after_the_restore(seed):
     assert not list_valid_serials(restored)
 
 
+@pytest.mark.parametrize("is_revoked_again", [False, True])
+@pytest.mark.parametrize("revocation_count", [1, 2])
+def test_restore_keeps_a_readmission_unless_the_operator_revokes_again(revocation_count, is_revoked_again):
+    latest, restored = Replica(), Replica()
+    for replica in (latest, restored):
+        replica.send_request(api.RegisterClients([("West", 2)]))
+        for replica.now in range(revocation_count):
+            replica.send_request(api.RevokeClient("West"))
+    latest.send_request(api.RegisterClients([("West", 3)]))
+    expected = [] if is_revoked_again else [3]
+    if is_revoked_again:
+        restored.now = 10
+        restored.send_request(api.RevokeClient("West"))
+    assert restored.state.preview_clients(latest.state.revocations)[-1].serials == expected
+    send_event(restored, local.RevocationsReported(latest.state.revocations))
+    assert restored.state.clients[-1].serials == expected
+
+
 def test_renewal_after_the_restore_replaces_a_certificate_from_a_late_report():
     replica = Replica()
     for serial in (2, 4):

@@ -384,7 +384,7 @@ def test_dates_and_infinity_reach_the_task_unchanged(tmp_path, codec):
         f'[training]\ntask = "{TASK_NAME}"\n'
         "[task]\nlimits = [-inf, 1.5]\nperiod = {first = 2020-01-31, last = 2021-02-03T04:05:06+01:00}\n"
     )
-    settings = load_toml(path, RunSettings, ["task.time=07:30:00"])
+    settings = load_toml(path, RunSettings, ["task.time=07:30:00", f"task.seeds=[{2**128}, {-(2**63) - 1}]"])
     assert load_task(codec.decode(codec.encode(settings), type=RunSettings)).config == {
         "limits": [-math.inf, 1.5],
         "period": {
@@ -392,4 +392,5 @@ def test_dates_and_infinity_reach_the_task_unchanged(tmp_path, codec):
             "last": datetime.datetime(2021, 2, 3, 3, 5, 6, tzinfo=datetime.UTC),
         },
         "time": datetime.time(7, 30),
+        "seeds": [2**128, -(2**63) - 1],
     }

@@ -6,9 +6,13 @@ writes fewer bytes than the archive has. A script or an ELF program is extracted
 """
 
 import contextlib
+import errno
+import hashlib
 import importlib.util
+import itertools
 import os
 import re
+import shutil
 import stat
 import struct
 import sys
@@ -21,8 +25,8 @@ from typing import Annotated
 import msgspec
 
 from gpsl.errors import ConfigurationError
-from gpsl.settings import split_task_name
-from gpsl.storage.owned_directory import create_owned_directory
+from gpsl.settings import ArchiveSegment, split_task_name
+from gpsl.storage.owned_directory import create_owned_directory, delete_owned_directory
 from gpsl.transport.framing import HEADER
 from gpsl.working_directory import get_start_directory
 
@@ -30,6 +34,8 @@ MAGIC = b"gpsl task package 1\n"
 MAX_PACKAGE_BYTES = 2**30
 MAX_FILE_COUNT = 10_000
 MAX_PATH_BYTES = 255
+MAX_SEGMENTED_FILES = 64
+MIN_SEGMENTED_BYTES = 2**16
 TASK_DIRECTORY_NAME = "delivered-task"
 """Where a replica or a client extracts a package, in its state directory."""
 _PROGRAM_HEADERS = b"#!", b"\x7fELF"
@@ -39,6 +45,10 @@ _UNSAFE_CHARACTER = re.compile(r"[\\\x00-\x1f\x7f-\x9f\u2028-\u202e\u2066-\u2069
 
 class PackageError(ConfigurationError):
     """A package cannot be built, or must not run. The message names no client's data."""
+
+
+class ExtractionError(PackageError):
+    """This host cannot write the package's files now."""
 
 
 class ArchiveMember(msgspec.Struct, frozen=True, array_like=True):
@@ -77,6 +87,20 @@ def decode_archive(archive: bytes | memoryview) -> dict[str, memoryview]:
     return files
 
 
+def list_segments(archive: bytes | memoryview) -> tuple[ArchiveSegment, ...]:
+    """Cut `archive` around its largest files, so that an edit changes few segments. A small one has none."""
+    if len(view := memoryview(archive)) < MIN_SEGMENTED_BYTES:
+        return ()
+    sizes = [len(content) for content in decode_archive(view).values()]
+    offsets = itertools.accumulate(sizes, initial=len(view) - sum(sizes))
+    ranges = sorted(itertools.pairwise(offsets), key=lambda item: item[0] - item[1])[:MAX_SEGMENTED_FILES]
+    cuts = sorted({0, len(view) - sum(sizes), len(view), *itertools.chain(*ranges)})
+    return tuple(
+        ArchiveSegment(end - start, hashlib.sha256(view[start:end]).digest()[:16])
+        for start, end in itertools.pairwise(cuts)
+    )
+
+
 def extract_archive(archive: bytes | memoryview, directory: Path) -> None:
     """Write the files of `archive` to `directory`, which must be empty."""
     for path, content in decode_archive(archive).items():
@@ -92,10 +116,16 @@ def install_archive(archive: bytes | memoryview, directory: Path, task_name: str
 
     try:
         create_owned_directory(directory := directory.absolute())
+        if len(archive) > shutil.disk_usage(directory).free:  # A retry must not fill the disk of the log.
+            raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
         extract_archive(archive, directory)
     except OSError as error:
-        raise PackageError(f"cannot extract the Task package: {error.strerror}") from error
-    add_package_directory(directory, get_start_directory())
+        with contextlib.suppress(OSError):
+            delete_owned_directory(directory)
+        is_permanent = error.errno in (errno.EEXIST, errno.ENAMETOOLONG)
+        error_type = PackageError if is_permanent else ExtractionError
+        raise error_type(f"cannot extract the Task package: {error.strerror}") from error
+    add_package_directory(directory, get_start_directory(), split_task_name(task_name)[0])
     os.chdir(directory)
     importlib.invalidate_caches()
     name = split_task_name(task_name)[0].partition(".")[0]

@@ -131,6 +131,8 @@ class SignPackage(RequestedCommand, frozen=True, tag="SignPackage"):
     """Renews the signature of the run's Task package, whose signed values stay the same."""
 
     package: TaskPackage
+    queued_run_id: bytes = b""
+    """Empty for the current run."""
 
     def update_settings(self, settings: RunSettings) -> RunSettings:
         return msgspec.structs.replace(settings, package=self.package)

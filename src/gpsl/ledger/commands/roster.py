@@ -60,6 +60,8 @@ class RestoreRevocations(BaseCommand, frozen=True, tag="RestoreRevocations"):
     revocations: list[Revocation]
     revoked_clients: list[int]
     """The clients that lose their last certificate."""
+    readmissions: tuple[tuple[int, int], ...] = ()
+    """Pairs of a revoked client and a serial number with which that history had readmitted it."""
 
 
 class RevokeCertificates(BaseCommand, frozen=True, tag="RevokeCertificates"):

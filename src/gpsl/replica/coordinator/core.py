@@ -422,6 +422,10 @@ class Coordinator:
             # A Task must see the same settings as after a restart.
             self.task.invalidate_preparation()
             self.leadership.end_run_leadership()
+        if isinstance(command, commands.SignPackage) and not command.queued_run_id:
+            self.task.handle_new_signature()
+            if self.leadership.run_leader:  # The next one announces the signature.
+                self.leadership.end_run_leadership()
         if isinstance(command, commands.PauseRun) and not command.error and self.task.prepare_error:
             self.task.invalidate_preparation()  # The operator may have installed the Task since.
         # Every replica logs the events, since the leader that proposed the command may be gone.

@@ -16,6 +16,7 @@ from gpsl.replica.coordinator.leadership import Leadership
 from gpsl.replica.coordinator.proposer import Proposer
 from gpsl.replica.messages import trainer_messages as trainer
 from gpsl.settings import RunSettings
+from gpsl.training_hours import find_time_zone
 
 logger = logging.getLogger(__name__)
 
@@ -45,8 +46,10 @@ class TaskPreparation:
         self._environment = environment
         self._leadership = leadership
         self._count_voters = count_voters
-        self._training = RunSettings().training
-        """The training settings of the last `Prepare` request."""
+        self._settings = RunSettings()
+        """Those of the last `Prepare` request."""
+        self._extraction_problem = ""
+        """Why this replica's disk does not take the package's files. It lasts through the retries."""
         self._trainer_build: commands.Build | None = None
         self._handover_deadline: float | None = None
         self._retry_time: float | None = None
@@ -55,7 +58,7 @@ class TaskPreparation:
     def begin_preparation(self, run: RunState) -> trainer.Prepare:
         """Discard the loaded Task, and return the request that the caller must send to the trainer."""
         self.run_id, self.prepared, self.prepare_error = run.run_id, None, ""
-        self._training, self._retry_time = run.settings.training, None
+        self._settings, self._retry_time = run.settings, None
         return trainer.Prepare(run.run_id, run.settings)
 
     def invalidate_preparation(self) -> None:
@@ -63,22 +66,32 @@ class TaskPreparation:
         self.run_id = None
 
     def has_training_settings(self, run: RunState) -> bool:
-        return run.settings.training == self._training
+        return run.settings.training == self._settings.training
 
     def handle_trainer_started(self, reply: trainer.TrainerStarted) -> None:
         self._trainer_build = reply.build
 
     def handle_prepared(self, reply: trainer.Prepared) -> None:
         self.prepared = reply if reply.run_id == self.run_id else None
-        self.prepare_error = ""
+        self.prepare_error = self._extraction_problem = ""
 
     def handle_prepare_error(self, detail: str) -> None:
         logger.error("the trainer cannot load the Task: %s", detail)
-        self.prepare_error = detail
+        self.prepare_error, self._extraction_problem = detail, ""
+        if self._state.run and self._state.run.settings.package != self._settings.package:
+            self.handle_new_signature()
+
+    def handle_new_signature(self) -> None:
+        """An error may be due to the former signature, so it must not pause the run."""
+        if self.prepare_error:
+            self.invalidate_preparation()
 
     def handle_unreadable_package(self, reply: trainer.PackageUnreadable) -> None:
         """A follower may apply an entry before its blobs have arrived. Any other failure needs a repair."""
-        if self._leadership.proposer or not reply.is_missing:
+        if reply.extraction_problem and reply.extraction_problem != self._extraction_problem:
+            logger.error("%s; retrying", reply.extraction_problem)
+        self._extraction_problem = reply.extraction_problem
+        if not reply.extraction_problem and (self._leadership.proposer or not reply.is_missing):
             self._environment.send_to_consensus(VerifyBlob(reply.digest))
         if reply.run_id == self.run_id:
             self._retry_time = self._environment.get_time() + PACKAGE_RETRY_INTERVAL_S
@@ -94,7 +107,7 @@ class TaskPreparation:
 
     def describe_problem(self) -> str:
         prepare_error = "" if self._is_prepare_error_obsolete else self.prepare_error
-        return prepare_error or self.describe_build_problem()
+        return prepare_error or self._extraction_problem or self.describe_build_problem()
 
     @property
     def build(self) -> commands.Build | None:
@@ -145,6 +158,12 @@ class TaskPreparation:
         if self.has_other_evaluation_code():
             return "it cannot compute the final evaluation, because its Task has other code than the run"
         run, build = self._leadership.latest_state.run, self.build
+        cluster = run.settings.cluster if run else None
+        if cluster and cluster.training_hours and find_time_zone(cluster.time_zone) is None:
+            return (
+                f"it does not train, because its time zone database lacks {cluster.time_zone!r}; upgrade "
+                "tzdata here, or choose another zone with `gpsl run set cluster.time_zone=ZONE`"
+            )
         recorded = run and (run.build or run.predecessor_build)
         if not (run and recorded and build) or run.is_finished or build.has_same_arithmetic(recorded):
             return ""

@@ -32,6 +32,7 @@ REPORT_INTERVAL_COUNT = 2
 @dataclasses.dataclass
 class _Download:
     offset: int
+    end_offset: int
     covered_interval_count: int = 0
     """For this many further calls of `measure_progress`, the download counts as advancing."""
 
@@ -52,13 +53,12 @@ class PackageServer:
 
     def begin_download(self, peer: Peer, request: PackageRequest) -> None:
         if (package := self._package) and request.digest == package.digest:
-            self._downloads[peer] = download = _Download(request.offset)
+            end_offset = min(request.end_offset or package.byte_count, package.byte_count)
+            self._downloads[peer] = download = _Download(request.offset, end_offset)
             parts = self._iterate_parts(peer, package, download)
             if flow := peer.get_download_flow(is_paced=True):
                 flow.cancel_transfers()  # Without a session, it has only those of an earlier request.
-                for offset in range(
-                    request.offset, package.byte_count, PARTS_PER_GROUP * wire.MAX_PART_BYTES
-                ):
+                for offset in range(request.offset, end_offset, PARTS_PER_GROUP * wire.MAX_PART_BYTES):
                     priority = Priority(order=sys.maxsize, size=offset, window=sys.maxsize)
                     flow.queue_download(priority, itertools.islice(parts, PARTS_PER_GROUP))
             else:
@@ -88,8 +88,8 @@ class PackageServer:
         self, peer: Peer, package: TaskPackage, download: _Download
     ) -> Iterator[PackagePart | wire.Refusal]:
         assert self._read_range
-        while self._downloads.get(peer) is download and (offset := download.offset) < package.byte_count:
-            download.offset = min(offset + wire.MAX_PART_BYTES, package.byte_count)
+        while self._downloads.get(peer) is download and (offset := download.offset) < download.end_offset:
+            download.offset = min(offset + wire.MAX_PART_BYTES, download.end_offset)
             download.covered_interval_count = max(download.covered_interval_count, 1)
             try:
                 content = self._read_range(package.digest, offset, download.offset - offset)

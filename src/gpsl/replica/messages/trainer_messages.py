@@ -231,6 +231,8 @@ class PackageUnreadable(Message):
     run_id: bytes
     digest: bytes
     is_missing: bool
+    extraction_problem: str = ""
+    """Set if the blob is intact, but this replica's disk is full or fails."""
 
 
 class StateUnreadable(Message):

@@ -4,7 +4,7 @@ import contextlib
 from collections.abc import Callable
 from pathlib import Path
 
-from gpsl.deployment.packages.archive import PackageError, install_archive
+from gpsl.deployment.packages.archive import ExtractionError, PackageError, install_archive
 from gpsl.deployment.packages.signing import verify_signature
 from gpsl.replica.messages.trainer_messages import PackageConfig, PackageUnreadable, Prepare, TrainerFailed
 from gpsl.storage.blobs import BlobError, MissingBlobError
@@ -31,6 +31,8 @@ def install_run_package(
         )
     except BlobError as error:
         return PackageUnreadable(request.run_id, settings.package.digest, isinstance(error, MissingBlobError))
+    except ExtractionError as error:
+        return PackageUnreadable(request.run_id, settings.package.digest, False, str(error))
     except (PackageError, OSError) as error:
         return TrainerFailed(None, str(error), run_id=request.run_id)
     return None

@@ -70,7 +70,8 @@ class CertificateTracker:
         if lost := state.find_unknown_revocations(self._reported):
             entries = zip(state.clients, state.preview_clients(lost), strict=True)
             clients = [client for client, (old, new) in enumerate(entries) if old.serials and not new.serials]
-            proposer.propose(commands.RestoreRevocations(lost, clients))
+            readmissions = tuple(state.find_lost_readmissions(lost))
+            proposer.propose(commands.RestoreRevocations(lost, clients, readmissions))
         return bool(lost)
 
     def get_clients(self, state: ClusterState) -> list[ClientEntry]:

@@ -4,7 +4,6 @@ import contextlib
 from collections import Counter
 from collections.abc import Callable
 
-from gpsl.deployment.packages.signing import compute_package_id
 from gpsl.errors import GpslError
 from gpsl.ledger import commands
 from gpsl.ledger.run_state import RunState
@@ -13,7 +12,13 @@ from gpsl.protocol import operator_messages as api
 from gpsl.replica.coordinator.membership.departures import build_departure, is_excluded_by_operator
 from gpsl.replica.coordinator.membership.registration import check_registration
 from gpsl.replica.coordinator.operator.continuation import plan_continuation
-from gpsl.replica.coordinator.operator.run_requests import plan_reopening, propose_deletion, propose_start
+from gpsl.replica.coordinator.operator.run_requests import (
+    find_queued_run,
+    plan_reopening,
+    propose_deletion,
+    propose_signature,
+    propose_start,
+)
 from gpsl.replica.coordinator.proposer import Proposer
 from gpsl.replica.coordinator.run_leader import RunLeader
 from gpsl.replica.coordinator.step.inherited_seals import (
@@ -24,7 +29,7 @@ from gpsl.replica.coordinator.step.inherited_seals import (
 from gpsl.replica.coordinator.step.row_changes import build_invalidated_range
 from gpsl.replica.coordinator.step.seals import count_unchanged_windows, plan_discard
 from gpsl.settings import check_cluster_changes
-from gpsl.training_hours import TrainingHours
+from gpsl.training_hours import check_hours
 
 
 def propose_change(
@@ -146,6 +151,8 @@ def _propose_commands(
             continuation = plan_continuation(state.suspended_run, request, _list_revoked_clients(state))
             proposer.propose(reopening, operator=operator)
             _propose_continuation(continuation, operator, proposer, None)  # `run_leader` is the evaluation's.
+        case api.SignPackage() if find_queued_run(request, state):
+            propose_signature(request, operator, proposer)
         case api.RunRequest() if not _is_for_run(request, state.run):
             is_ended = any(past.run_id.hex() == request.run_id for past in state.past_runs)
             if is_ended and isinstance(request, api.ContinueRun):
@@ -171,16 +178,12 @@ def _propose_commands(
             values = check_cluster_changes({"cluster": request.values})
             change = commands.ChangeSettings(values, request_id=request_id)
             cluster = change.update_settings(state.run.settings).cluster
-            TrainingHours(cluster.training_hours, cluster.time_zone)
+            if values.keys() & {"training_hours", "time_zone"}:
+                check_hours(cluster.training_hours, cluster.time_zone)
             if cluster != state.run.settings.cluster:
                 proposer.propose(change, operator=operator)
         case api.SignPackage() if state.run:
-            signing = commands.SignPackage(request.package, request_id=request_id)
-            if compute_package_id(signing.update_settings(state.run.settings)) != compute_package_id(
-                state.run.settings
-            ):
-                raise GpslError("the signature is for another Task package than the run's")
-            proposer.propose(signing, operator=operator)
+            propose_signature(request, operator, proposer)
         case api.RegisterClients():
             check_registration(state, request)
             registration = commands.RegisterClients(

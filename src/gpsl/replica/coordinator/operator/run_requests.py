@@ -14,7 +14,7 @@ from gpsl.protocol.versions import select_client_version
 from gpsl.replica.coordinator.proposer import Proposer
 from gpsl.replica.messages.gateway_messages import StartRunWithBlobs
 from gpsl.settings import RunSettings, derive_order_seed
-from gpsl.training_hours import TrainingHours
+from gpsl.training_hours import check_hours
 
 MAX_QUEUED_RUNS = 100
 """Each holds its package and its initial weights on every replica."""
@@ -45,7 +45,7 @@ def propose_start(request: api.StartRun, operator: str, proposer: Proposer) -> N
     _check_run_name(request.settings.name, state)
     if metric := request.settings.training.early_stopping_metric:
         MetricGoal.parse(metric)
-    TrainingHours(request.settings.cluster.training_hours, request.settings.cluster.time_zone)
+    check_hours(request.settings.cluster.training_hours, request.settings.cluster.time_zone)
     blobs = (request.weights, request.package) if isinstance(request, StartRunWithBlobs) else (None, None)
     weights_digest = blobs[0].digest if blobs[0] else None
     settings = _choose_sample_order(request, run is not None, weights_digest)
@@ -73,6 +73,24 @@ def plan_reopening(request: api.ContinueRun, state: ClusterState) -> commands.Re
             raise GpslError("the signature is for another Task package than the run's")
         _check_signing_time(settings, state)
     return commands.ReopenRun(run.run_id, request.package)
+
+
+def propose_signature(request: api.SignPackage, operator: str, proposer: Proposer) -> None:
+    """`request` is for a queued run, or else for the current one."""
+    state = proposer.proposed
+    start = find_queued_run(request, state)
+    run = start or state.run
+    assert run
+    signing = commands.SignPackage(
+        request.package, start.run_id if start else b"", request_id=request.request_id
+    )
+    if compute_package_id(signing.update_settings(run.settings)) != compute_package_id(run.settings):
+        raise GpslError("the signature is for another Task package than the run's")
+    proposer.propose(signing, operator=operator)
+
+
+def find_queued_run(request: api.RunRequest, state: ClusterState) -> commands.StartRun | None:
+    return next((start for start in state.queued_runs if start.run_id.hex() == request.run_id), None)
 
 
 def propose_deletion(request: api.DeleteRun, operator: str, proposer: Proposer) -> None:
