@@ -75,3 +75,13 @@ def test_rebuild_of_the_state_deletes_only_chain_files(tmp_path):
         path.touch()
     files.load_state()
     assert [path.name for path in files.chains_directory.iterdir()] == ["notes.txt"]
+
+
+@pytest.mark.parametrize("has_new_code", [False, True])
+def test_best_checkpoint_of_an_ended_ranking_is_kept(monkeypatch, has_new_code):
+    best = BestCheckpoints()
+    best.add_evaluation(commands.RecordEvaluation(1, 8, {"loss": 1.0}, [], []))
+    best.has_new_code = has_new_code
+    monkeypatch.setattr("gpsl.ledger.ranking.Ranking.is_incomparable", lambda *_: not has_new_code)
+    best.add_evaluation(commands.RecordEvaluation(2, 8, {"loss": 2.0}, [], []))
+    assert best.list_steps() == {1, 2}

@@ -43,3 +43,17 @@ def test_short_first_windows_determine_the_inputs_in_the_first_epoch():
 def test_varying_activations_count_in_every_epoch_on_frozen_weights(epochs):
     windows = [WindowPlan(1, 0, False)] * epochs * EPOCH_STEPS
     assert count_equations(windows, *SIZES, has_varying_activations=True) == Exposure(epochs / 5, 0, 5)
+
+
+def test_successor_of_a_failed_trial_begins_at_epoch_one():
+    windows = [WindowPlan(1, 0)] * 3 * EPOCH_STEPS
+    assert count_equations(windows, *SIZES).determining_epochs == 3
+    assert count_equations(windows, *SIZES, abandoned_window_count=EPOCH_STEPS).determining_epochs == 2
+
+
+def test_each_evaluation_of_new_client_weights_counts():
+    for trains_client, expected_count, expected_epoch in ((True, 5, 2), (False, 1, None)):
+        windows = [WindowPlan(1, 0, trains_client)] * 5
+        exposure = count_equations(windows, *SIZES, evaluation_interval_steps=1)
+        assert exposure.validation_equations == expected_count / 5
+        assert exposure.determining_epochs == expected_epoch

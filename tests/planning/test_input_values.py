@@ -50,3 +50,9 @@ def test_one_colour_image_does_not_lower_the_exposure_of_grey_images():
     workload = build_epoch_workload({}, task=f"{__name__}:GreyImageTask")
     plan = build_plan(PlanRequest(workload, [], "cpu", 1e4, None, ["a"], 0, False))
     assert plan.exposure.activation_equations == pytest.approx(workload.training.epochs * 16 / 64)
+
+
+@pytest.mark.parametrize("channel_dimension", [1, 2, 4])
+def test_grey_views_count_once(channel_dimension):
+    views = torch.rand(1, 1, 2, 8, 8, generator=torch.Generator().manual_seed(0))
+    assert count_input_values(views.expand(1, 3, 2, 8, 8).movedim(1, channel_dimension)) == 128

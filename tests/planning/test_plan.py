@@ -38,7 +38,7 @@ def test_plan_names_the_slow_link_and_counts_its_bytes(tmp_path):
     assert next(iter(plan["lower_bounds_s"])) == "one client's uplink"
     assert plan["train_s"] == pytest.approx(upload_bytes / 1250, rel=0.15)
     assert [cut["activation_shape"] for cut in plan["cuts"] if cut["is_current"]] == [[32]]
-    expected_exposure = [32 / 128, 100 * 129 * 32 / (64_000 * 128), 4]
+    expected_exposure = [32 / 128, 100 * 129 * 32 / (64_000 * 128), 4, 32 / 128]
     assert list(plan["exposure"].values()) == pytest.approx(expected_exposure)
     north, south = plan["link_upgrades"]
     assert (north["client"]["name"], south["client"]["name"]) == ("North", "South")

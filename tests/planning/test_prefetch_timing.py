@@ -19,12 +19,14 @@ SHIFTS = [
 ]
 
 
-def estimate_time(windows, off_periods=(), store_rows=10_240, timeout_s=300, replicas=3, **costs):
+def estimate_time(
+    windows, off_periods=(), store_rows=10_240, timeout_s=300, replicas=3, memory_rows=0, **costs
+):
     """The run has 1,024 steps of 10 rows, from 40 equal clients on links of 1 MB/s."""
     document = {
         "training": {
             "batch_size": 10,
-            "max_in_flight_bytes": 1,
+            "max_in_flight_bytes": 1 + memory_rows * ROW_BYTES,
             "max_prefetch_bytes": store_rows * ROW_BYTES,
         },
         "cluster": {"departure_timeout_s": timeout_s, "replicas": replicas},
@@ -134,3 +136,13 @@ def test_shortened_run_counts_the_traffic_of_a_client_that_it_never_draws(monkey
     actual = estimate_run(msgspec.convert(document, Workload), TRAINED * 10_000, costs)
     assert actual.upload_bytes == pytest.approx([1010, 99_990 + 10**6], rel=0.01)
     assert actual.download_bytes == pytest.approx([120, 2 * 99_990 + 10**5], rel=0.01)
+
+
+def test_each_change_of_shift_trains_only_the_epochs_that_a_client_may_report_ahead():
+    timing = estimate_time(FROZEN * 1024 * 16, SHIFTS, store_rows=10_240 * 16, step_s=0.01)
+    assert timing.train_s == pytest.approx(4 * 500 + 41, rel=0.01)
+
+
+def test_memory_holds_no_rows_before_every_client_has_reported():
+    timing = estimate_time(FROZEN * 1024, SHIFTS, store_rows=2560, memory_rows=20_000, step_s=0.1)
+    assert timing.train_s == pytest.approx(2 * 500 + 76.8, rel=0.01)

@@ -62,3 +62,13 @@ def test_metric_without_a_known_direction_is_refused(name):
 def test_unknown_metric_names_the_known_ones():
     with pytest.raises(ConfigurationError, match="f1 is not one of the Task's: loss, accuracy"):
         search([[0] * 4], metric_names=["f1"])
+
+
+def test_metric_that_is_undefined_in_exact_training_fails_the_candidate():
+    def rehearse(settings, seed):
+        return SimpleNamespace(metrics={} if seed == 2 else {"accuracy": 1.0})
+
+    with ThreadPoolExecutor(1) as executor:
+        submit_local_run = functools.partial(executor.submit, rehearse)
+        (verdict,) = search_candidates([Candidate({}, 1)], submit_local_run, range(4), [], 0.005, 1)
+    assert (verdict.has_passed, verdict.error) == (False, "accuracy is not finite")

@@ -14,7 +14,7 @@ from gpsl.planning.candidates import apply_settings, build_candidate, list_candi
 from gpsl.planning.costs import CostRequest, Measurement
 from gpsl.planning.search import EXACT_SETTINGS
 from gpsl.planning.timing import Costs
-from gpsl.planning.tune import tune_schedule
+from gpsl.planning.tune import measure_tune_cost, tune_schedule
 from gpsl.schedule.memory import TensorSizes
 from gpsl.schedule.windows import WindowPlan
 from gpsl.settings import TrainingSettings
@@ -148,3 +148,10 @@ def test_tune_takes_the_inputs_of_the_plan_and_rejects_the_stale_schedules(tmp_p
     overrides = [f"--set=training.{key}={value}" for key, value in settings.items()]
     result = run_gpsl("simulate", tmp_path / "workload.toml", *overrides, "--output-dir", tmp_path / "run")
     assert "passed" in result.stdout
+
+
+def test_repeated_samples_are_counted_without_a_data_directory():
+    workload = build_workload([5000])
+    training = msgspec.structs.replace(workload.training, task=f"{__name__}:StalenessTask")
+    request = CostRequest(msgspec.structs.replace(workload, training=training), [], "cpu", 1e4, None)
+    assert measure_tune_cost(request).sample_count == 40

@@ -171,6 +171,7 @@ def _build_exposure_table(exposure: Exposure) -> Table:
         ["The leader gets, in this run", "Equations for each input value"],
         ["from activations", f"{exposure.activation_equations:.3g}"],
         ["from gradient sums", f"{exposure.gradient_equations:.3g}"],
+        ["for validation samples, from evaluations", f"{exposure.validation_equations:.3g}"],
         ["1 in all can determine every input", f"reached in epoch {epochs:,}" if epochs else "not reached"],
         ["far fewer can suffice for a close copy", "from the first step"],
     ]

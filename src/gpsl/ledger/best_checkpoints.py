@@ -15,9 +15,12 @@ class BestCheckpoints(msgspec.Struct):
     """Only for the metrics that no complete evaluation has."""
     has_new_code: bool = False
     """Whether the Task's code has changed since the last evaluation. The next one starts new rankings."""
+    earlier_best_steps: list[int] = []
+    """Of the rankings under earlier code or on other samples, with which no later result compares."""
 
     def add_evaluation(self, evaluation: RecordEvaluation) -> None:
         if self.has_new_code:
+            self.earlier_best_steps = sorted(self.list_steps())
             self.rankings, self.partial_rankings, self.has_new_code = {}, {}, False
         for goal in (goal for name in evaluation.metrics for goal in _list_goals(name)):
             key = f"{goal.name}:{'min' if goal.is_minimized else 'max'}"
@@ -26,13 +29,13 @@ class BestCheckpoints(msgspec.Struct):
             if not evaluation.is_partial:
                 self.partial_rankings.pop(key, None)
             rankings = self.partial_rankings if evaluation.is_partial else self.rankings
-            if key not in rankings or rankings[key].is_incomparable(evaluation):
-                rankings[key] = Ranking()
-            rankings[key].add_evaluation(evaluation, goal)
+            if key in rankings and rankings[key].is_incomparable(evaluation):
+                self.earlier_best_steps = sorted({*self.earlier_best_steps, *rankings.pop(key).best_steps})
+            rankings.setdefault(key, Ranking()).add_evaluation(evaluation, goal)
 
     def list_steps(self) -> set[int]:
         rankings = *self.rankings.values(), *self.partial_rankings.values()
-        return {step for ranking in rankings for step in ranking.best_steps}
+        return {step for ranking in rankings for step in ranking.best_steps}.union(self.earlier_best_steps)
 
 
 def _list_goals(metric_name: str) -> list[MetricGoal]:

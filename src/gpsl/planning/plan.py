@@ -24,7 +24,7 @@ from gpsl.planning.calibration import measure_machine, measure_prefetch
 from gpsl.planning.costs import CostRequest, Measurement, measure_costs, open_dataset
 from gpsl.planning.cuts import Cut, list_cuts
 from gpsl.planning.exposure import Exposure, count_equations
-from gpsl.planning.input_kinds import is_channels_last
+from gpsl.planning.input_kinds import MAX_COLOR_CHANNELS, is_channels_last
 from gpsl.planning.link_upgrades import ClientLoad, LinkUpgrade, list_client_loads, list_link_upgrades
 from gpsl.planning.picture import draw_comparison
 from gpsl.planning.prefetch_timing import estimate_run
@@ -116,6 +116,7 @@ class CutResults(msgspec.Struct, frozen=True):
 class _Schedule(NamedTuple):
     description: str
     windows: list[WindowPlan]
+    abandoned_window_count: int = 0
 
 
 def build_plan(request: PlanRequest) -> Plan:
@@ -128,7 +129,8 @@ def build_plan(request: PlanRequest) -> Plan:
     measurement = replace(measurement, costs=dataclasses.replace(measurement.costs, startup_s=startup_s))
     costs, sizes = measurement.costs, measurement.sizes
     trains_client = sizes.client_gradient_bytes > 0
-    (schedule, windows), best_schedule = _forecast_schedules(workload, engine, sizes)
+    own_schedule, best_schedule = _forecast_schedules(workload, engine, sizes)
+    schedule, windows, _ = own_schedule
     best_windows = best_schedule.windows if best_schedule else windows
     machine = _calibrate_machine(request, best_windows, measurement) if request.calibrates else None
 
@@ -145,7 +147,7 @@ def build_plan(request: PlanRequest) -> Plan:
         with contextlib.suppress(ConfigurationError):  # Another setting may exclude it.
             automatic, automatic_best = _forecast_schedules(automatic_workload, engine, sizes)
     schedules = {
-        "own": _Schedule(schedule, windows),
+        "own": own_schedule,
         "best": best_schedule,
         "automatic": automatic,
         "automatic best": automatic_best,
@@ -218,7 +220,7 @@ def build_plan(request: PlanRequest) -> Plan:
         costs=costs,
         trainer_threads=measurement.thread_count,
         clients=clients,
-        exposure=_measure_exposure(request, windows, loader, sizes.client_gradient_bytes // 4),
+        exposure=_measure_exposure(request, own_schedule, loader, measurement),
         **msgspec.structs.asdict(_measure_cuts(loader, request.reconstruction_iterations)),
     )
 
@@ -282,7 +284,9 @@ def _forecast_schedules(
     pipeline = choose_pipeline_settings(successor, length.total_steps, sample_counts, sizes)
     successor_windows = list(forecast(pipeline))
     description = f"a failed trial, then {_describe_schedule(pipeline, successor_windows)}"
-    return _Schedule(description, trial_windows + successor_windows), schedule if can_pass else None
+    return _Schedule(
+        description, trial_windows + successor_windows, len(trial_windows)
+    ), schedule if can_pass else None
 
 
 def _run_client_scheduler(
@@ -333,7 +337,15 @@ def count_input_values(sample: torch.Tensor) -> int:
     """`sample` is a batch of one. A channel that is an affine function of the others does not count."""
     if sample.ndim < 4 or not sample.numel():
         return sample.numel()
-    channels = sample.movedim(-1 if is_channels_last(sample) else 1, 0).flatten(1).double()
+    # Views, frames or slices may precede the colour channels.
+    dimensions = [*range(1, sample.ndim - 2), *[-1] * (sample.shape[-1] <= MAX_COLOR_CHANNELS)]
+    if sample.ndim == 4:
+        dimensions = [-1 if is_channels_last(sample) else 1]
+    return min(_count_independent_values(sample, dimension) for dimension in dimensions)
+
+
+def _count_independent_values(sample: torch.Tensor, channel_dimension: int) -> int:
+    channels = sample.movedim(channel_dimension, 0).flatten(1).double()
     if channels.shape[1] <= len(channels):  # The pixel count would limit the rank.
         return sample.numel()
     channels = torch.nn.functional.normalize(channels - channels.mean(1, keepdim=True))
@@ -343,8 +355,9 @@ def count_input_values(sample: torch.Tensor) -> int:
 
 
 def _measure_exposure(
-    request: PlanRequest, windows: list[WindowPlan], loader: SampleLoader, parameter_count: int
+    request: PlanRequest, schedule: _Schedule, loader: SampleLoader, measurement: Measurement
 ) -> Exposure | None:
+    windows, parameter_count = schedule.windows, measurement.sizes.client_gradient_bytes // 4
     assert loader.layout
     rows = select_probe_rows(loader, PROBE_SAMPLE_COUNT)
     value_count = statistics.median_low(  # One blank or annotated image has another channel rank.
@@ -360,7 +373,16 @@ def _measure_exposure(
         is_varying = (final_rows > pool_size or not parameter_count) and _has_varying_activations(
             request, loader
         )
-    return count_equations(windows, batch_size, pool_size, *sizes, parameter_count, is_varying)
+    return count_equations(
+        windows,
+        batch_size,
+        pool_size,
+        *sizes,
+        parameter_count,
+        is_varying,
+        schedule.abandoned_window_count,
+        request.workload.training.checkpoint_interval_steps if measurement.has_validation else None,
+    )
 
 
 def _has_varying_activations(request: PlanRequest, loader: SampleLoader) -> bool:

@@ -15,6 +15,7 @@ from gpsl.planning.blocked_periods import BlockedPeriods, disable_stalls
 from gpsl.planning.client_timing import Floats
 from gpsl.planning.outages import Removal, count_dropped_samples
 from gpsl.planning.timing import Costs, SharedMachine, Timing, estimate_timing
+from gpsl.replica.coordinator.epoch.recorder import MAX_EPOCHS_AHEAD
 from gpsl.replica.coordinator.prefetch.store import MAX_OPEN_WINDOWS
 from gpsl.schedule.windows import WindowPlan
 from gpsl.simulation.population import build_population
@@ -44,7 +45,9 @@ def estimate_run(
     off_periods = tuple(replace(table, start_s=table.start_s - startup_s) for table in workload.off_periods)
     workload = replace(workload, off_periods=off_periods)
     if stop == 0:
-        timing = _Prefetch(workload, windows, costs, machine).run_slices(0.0)
+        timing = _Prefetch(workload, windows, costs, machine).run_slices(
+            0.0, _estimate_inventory_s(workload, 0.0) if workload.off_periods else 0.0
+        )
     else:
         timing = estimate_timing(workload, windows[:stop], costs, machine)
     if 0 < stop < len(windows):
@@ -96,6 +99,10 @@ class _Prefetch:
         open_bytes = MAX_OPEN_WINDOWS * (window_rows * costs.stored_row_bytes + costs.state_bytes)
         memory_bytes = max(0, training.max_in_flight_bytes - open_bytes - costs.state_bytes)
         capacity_rows = max(training.max_prefetch_bytes, memory_bytes) / max(1, costs.stored_row_bytes)
+        epochs_ahead = MAX_EPOCHS_AHEAD if training.max_prefetch_bytes else 1
+        capacity_rows = min(capacity_rows, epochs_ahead * workload.population.pool_size)
+        self._early_rows = training.max_prefetch_bytes / max(1, costs.stored_row_bytes)
+        """Until every client has reported, no memory holds rows."""
         self._lead_rows = min(row_count, max(capacity_rows, open_count * window_rows))
 
         links, client_rows = build_link_profiles(workload, self._population), self._shares * row_count
@@ -137,7 +144,8 @@ class _Prefetch:
             cores_s = (hosts_s + gateways_s + replicas_s) / machine.core_count
             self._training_s = max(self._training_s, cores_s, machine.stored_row_s * row_count)
 
-    def run_slices(self, start_s: float) -> Timing:
+    def run_slices(self, start_s: float, reported_s: float = 0.0) -> Timing:
+        """At `reported_s`, the last client reports its first inventory."""
         workload, periods = self._workload, BlockedPeriods(self._workload)
         lead_count = self._row_count / self._lead_rows
         slices_per_lead = min(SLICES_PER_LEAD, max(MAX_OPEN_WINDOWS, MAX_SIMULATED_SLICES // lead_count))
@@ -153,6 +161,8 @@ class _Prefetch:
             if awaited_s > start_s + MAX_SIMULATED_S and index > lead_slices and index % lead_slices == 0:
                 break
             requested_s = max(requested_s, ingested_s)  # The leader takes the earlier slices first.
+            if (index + 1) * self._row_count > self._early_rows * slice_count:
+                requested_s = max(requested_s, reported_s)
             uploaded_s = clock.finish_work(np.maximum(uploaded_s, requested_s), work_s)
             ready_s = np.where(returns_s > awaited_s, 0.0, uploaded_s + self._round_trips_s)
             is_late = np.minimum(ready_s, clock.resumed_at_s) > awaited_s + timeout_s

@@ -119,7 +119,7 @@ def _evaluate_candidate(
     for name, is_minimized in goals:
         sign = -1 if is_minimized else 1
         deficits = [
-            sign * (exact[name] - result.get(name, math.nan))
+            sign * (exact.get(name, math.nan) - result.get(name, math.nan))
             for exact, result in zip(exact_results, results, strict=True)
         ]
         if not all(map(math.isfinite, deficits)):

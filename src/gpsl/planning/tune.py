@@ -64,9 +64,8 @@ def measure_tune_cost(request: CostRequest) -> TuneCost:
     if not (measurement.has_validation or isinstance(engine.task, SyntheticTask)):
         raise ConfigurationError("the Task has no validation samples; define load_validation_dataset")
     client_s = length.batch_size * (costs.client_forward_s + costs.client_backward_s)
-    sample_count = length.pool_size
-    if directories := list(map(Path, request.data_directories)):
-        sample_count = sum(PooledData(request.workload, directories, engine).row_counts)
+    directories = list(map(Path, request.data_directories))
+    sample_count = sum(PooledData(request.workload, directories, engine).row_counts)
     local, workload = measurement, limit_threads(request.workload)
     if measurement.thread_count != workload.training.trainer_threads:
         local = measure_costs(msgspec.structs.replace(request, workload=workload), engine, loader)

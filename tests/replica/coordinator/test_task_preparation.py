@@ -12,6 +12,7 @@ from gpsl.deployment.packages.archive import encode_archive
 from gpsl.ledger import commands
 from gpsl.ledger.state import summarize_run
 from gpsl.protocol import operator_messages as api
+from gpsl.replica.coordinator.membership.client_hours import ClientHours
 from gpsl.replica.coordinator.task_preparation import PACKAGE_RETRY_INTERVAL_S
 from gpsl.replica.messages import trainer_messages as trainer
 from gpsl.replica.trainer import task_package
@@ -120,3 +121,16 @@ def test_repeated_sign_task_puts_the_queue_in_the_order_that_clients_accept(tmp_
         assert capsys.readouterr().out.partition("order: ")[2].split() == list(filter(None, [remaining_name]))
     runs = summarize_run(replica.state.run), *replica.state.queued_runs
     assert [run.settings.package.signed_at_ms for run in runs] == [2, 4, 5]
+
+
+@pytest.mark.parametrize("time_zone", ["localtime", "America/Absent"])
+def test_client_with_a_zone_that_the_leader_cannot_resolve_does_not_time_out(time_zone):
+    replica = Replica()
+    replica.coordinator._environment.get_wall_time = lambda: 0.0
+    replica.start_run()
+    replica.commit_commands(commands.RecordPolicy(1, commands.DeclaredPolicy("00:00-24:00", time_zone)))
+    leader, hours = replica.coordinator.leadership.run_leader, ClientHours()
+    hours.apply_hours(leader, True)
+    assert (
+        set(leader.membership.timers.suspended_clients) == {1} and time_zone in hours.describe_absences()[1]
+    )

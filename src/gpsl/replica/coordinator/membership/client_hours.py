@@ -1,7 +1,7 @@
 """The weekly hours that clients have declared in the ledger.
 
 Rules:
-- A client's timers are suspended outside its hours.
+- A client's timers are suspended outside its hours, and at all times if this host cannot tell its hours.
 - A run that needs its clients at the same time cannot start or resume if their hours and its own never
   overlap. It pauses if that becomes known only later.
 - Any other run needs each client within the run's hours. It cannot start if the two never overlap, and pauses
@@ -20,7 +20,7 @@ from gpsl.ledger.state import ClusterState
 from gpsl.protocol import operator_messages as api
 from gpsl.replica.coordinator.run_leader import RunLeader
 from gpsl.settings import ClusterSettings, check_cluster_changes
-from gpsl.training_hours import TrainingHours, have_overlap
+from gpsl.training_hours import TrainingHours, have_overlap, is_portable_time_zone
 
 logger = logging.getLogger(__name__)
 
@@ -34,10 +34,14 @@ class ClientHours:
     def __init__(self) -> None:
         self._next_starts: dict[int, datetime] = {}
         """For each client that is outside its hours."""
+        self._unknown_zones: dict[int, str] = {}
         self._updated_second: int | None = None
 
     def describe_absences(self) -> dict[int, str]:
         return {
+            client: f"it never times out, because the leader cannot resolve its policy's time_zone {zone!r}"
+            for client, zone in self._unknown_zones.items()
+        } | {
             client: f"outside its policy's training_hours until {start:%a %Y-%m-%d %H:%M %z}"
             for client, start in self._next_starts.items()
         }
@@ -49,6 +53,7 @@ class ClientHours:
             keys = _get_client_keys(state)
             starts = {key: _parse_hours(key).find_next_start(now) for key in set(keys.values())}
             self._next_starts = {client: start for client, key in keys.items() if (start := starts[key])}
+            self._unknown_zones = {c: zone for c, (_, zone) in keys.items() if not _is_resolvable(zone)}
             self._updated_second = now
             if run.is_paused or run.is_finished:
                 problem = ""
@@ -59,7 +64,7 @@ class ClientHours:
                 problem = _describe_unreachable_clients(state, clients, run.settings.cluster, now)
             if problem:
                 leader.fail_run(f"{problem}. Change the hours, or drop clients")
-        leader.membership.timers.suspended_clients = self._next_starts.keys()
+        leader.membership.timers.suspended_clients = self._next_starts.keys() | self._unknown_zones.keys()
 
 
 def check_requested_hours(request: api.ChangeRequest, state: ClusterState, now: float) -> None:
@@ -156,8 +161,15 @@ def _have_overlap(keys: frozenset[_HoursKey], unix_hour: int) -> bool:
 
 
 @functools.lru_cache(4096)
+def _is_resolvable(time_zone: str) -> bool:
+    """A client may know a time zone that this host lacks. One of 0.5.0 may name `localtime`."""
+    return is_portable_time_zone(time_zone)
+
+
+@functools.lru_cache(4096)
 def _parse_hours(key: _HoursKey) -> TrainingHours:
-    """A client may know a time zone that this host lacks."""
+    if not _is_resolvable(key[1]):
+        return TrainingHours("", "")
     try:
         return TrainingHours(*key, table="")
     except ConfigurationError as error:
