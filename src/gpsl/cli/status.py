@@ -220,8 +220,14 @@ def _format_prefetch(leader: "LeaderStatus") -> Iterator[str]:
         f"{prefetch.disk_bytes / 1e6:,.1f} MB on disk, {prefetch.memory_bytes / 1e6:,.1f} MB in memory"
     )
     yield f"Clients that have uploaded this whole epoch: {prefetch.uploaded_client_count:,}"
-    if prefetch.backup_id is not None:
-        yield f"The copy on replica {prefetch.backup_id} lacks {prefetch.uncopied_bytes / 1e6:,.1f} MB"
+    if prefetch.awaited_replica_ids:
+        replica_ids = ", ".join(map(str, prefetch.awaited_replica_ids))
+        yield f"The state of the copy is unknown until these replicas report their rows: {replica_ids}"
+    elif prefetch.backup_id is not None and prefetch.uncopied_bytes:
+        size = f"{max(prefetch.uncopied_bytes / 1e6, 0.1):,.1f} MB"
+        yield f"The copy on replica {prefetch.backup_id} is incomplete: it or the leader lacks {size}"
+    elif prefetch.backup_id is not None:
+        yield f"The copy on replica {prefetch.backup_id} is complete"
     elif prefetch.uncopied_bytes:
         yield "No follower has a copy of these rows"
     if prefetch.disk_problem:

@@ -80,6 +80,9 @@ class ReportHealth(Message):
     """Why the application cannot work. The leader then transfers its leadership to a ready replica."""
     applied_index: int | None = None
     """Set if later entries can change the readiness. An added replica must then catch up to be ready."""
+    released_version: int | None = None
+    """Set if the replicas hold data outside the log. A leader then ends the phase "leaving" only of the
+    `ReplicaSet` with this version."""
 
 
 class TransferLeadership(Message):

@@ -314,6 +314,7 @@ class Replica:
         if silence_problem and silence_problem != self.raft.application_problem:
             logger.error("%s", silence_problem)
         self.raft.application_problem = silence_problem or self._health.problem or self._describe_replay()
+        self.raft.released_version = self._health.released_version
         self.raft.is_application_ready = (
             self._health.is_ready and not self.raft.application_problem and self._is_health_current()
         )

@@ -127,12 +127,14 @@ class PrefetchStatus(msgspec.Struct):
     disk_problem: str
     """Why the store's disk takes no rows for now; empty if it does."""
     backup_id: int | None = None
-    """The follower that keeps a copy of a disk store."""
+    """The follower that keeps a copy of a disk store. None while `awaited_replica_ids` has a replica."""
     copied_bytes: int = 0
     uncopied_bytes: int = 0
-    """Of the stored rows that the backup lacks. Both sizes are up to 2 s old."""
+    """Of any replica's rows that the leader or the backup lacks. Both sizes are up to 2 s old."""
     uploaded_client_count: int = 0
     """The clients that owe no row of the current epoch or, before it opens, of the first one."""
+    awaited_replica_ids: tuple[int, ...] = ()
+    """The followers that have yet to report their rows, after an election or a restart."""
 
 
 class LeaderStatus(msgspec.Struct):

@@ -137,7 +137,11 @@ class StatusCollector(Collector):
                 ),
                 ("prefetch_disk_bytes", "Stored rows on the leader's disk", prefetch.disk_bytes),
                 ("prefetch_memory_bytes", "Stored rows in the leader's memory", prefetch.memory_bytes),
-                ("prefetch_uncopied_bytes", "Stored rows that no follower has", prefetch.uncopied_bytes),
+                (
+                    "prefetch_uncopied_bytes",
+                    "Stored rows that the leader or its backup lacks",
+                    None if prefetch.awaited_replica_ids else prefetch.uncopied_bytes,
+                ),
                 ("prefetch_has_disk_problem", "1 if that disk takes no rows", bool(prefetch.disk_problem)),
             ]
             family = GaugeMetricFamily(

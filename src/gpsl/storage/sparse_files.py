@@ -114,16 +114,18 @@ class DiskFiles:
             return os.pread(descriptor, byte_count, offset)
 
     def delete_range(self, address: int, offset: int, byte_count: int) -> None:
-        with contextlib.suppress(FileNotFoundError), self._open_file(address, os.O_WRONLY) as descriptor:
+        with self._ignore_missing_file(address), self._open_file(address, os.O_WRONLY) as descriptor:
             _punch_hole(descriptor, offset, byte_count)
 
     def delete_file(self, address: int, byte_count: int) -> None:
-        with contextlib.suppress(FileNotFoundError):
+        with self._ignore_missing_file(address):
             os.unlink(f"{self._path_prefix}{address:x}")
 
     def delete_all_files(self) -> None:
+        """A file that cannot be deleted is skipped."""
         for path in self._directory.glob(f"{_FILE_PREFIX}*"):
-            path.unlink(missing_ok=True)
+            with contextlib.suppress(OSError):
+                path.unlink()
 
     def _write_back(self, dirty: _DirtyRange) -> None:
         """An error is ignored: the reader of the data finds it."""
@@ -133,6 +135,18 @@ class DiskFiles:
         with contextlib.suppress(OSError), self._open_file(dirty.address, os.O_WRONLY) as descriptor:
             offset, byte_count = ctypes.c_int64(dirty.offset), ctypes.c_int64(dirty.byte_count)
             _libc.sync_file_range(descriptor, offset, byte_count, _WRITE_AND_WAIT_FLAGS)
+
+    @contextlib.contextmanager
+    def _ignore_missing_file(self, address: int) -> Iterator[None]:
+        """A read-only file system refuses even the deletion of a file that it never had."""
+        try:
+            yield
+        except OSError as error:
+            try:
+                os.lstat(f"{self._path_prefix}{address:x}")
+            except (FileNotFoundError, NotADirectoryError):
+                return
+            raise error
 
     @contextlib.contextmanager
     def _open_file(self, address: int, flags: int) -> Iterator[int]:

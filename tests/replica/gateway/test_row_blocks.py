@@ -1,8 +1,10 @@
 """The row store's blocks in real files."""
 
 import asyncio
+import errno
 import os
 import threading
+from unittest.mock import Mock
 
 import pytest
 
@@ -10,7 +12,7 @@ from gpsl.memory_files import create_memory_file
 from gpsl.replica.gateway.store import disk_thread
 from gpsl.replica.gateway.store.blocks import BlockStorage
 from gpsl.replica.messages.row_blocks import OVERHEAD_BYTES, BlockRange, StreamFile
-from gpsl.replica.messages.store_messages import DeleteBlocks
+from gpsl.replica.messages.store_messages import BlocksDeleted, DeleteBlocks
 from gpsl.storage.sparse_files import DiskFiles, MemoryFiles
 
 BLOCKS = [bytes([65 + index]) * 8000 for index in range(8)]
@@ -51,6 +53,21 @@ def test_deletion_frees_disk_space_and_keeps_adjacent_blocks(storage, tmp_path):
     storage.delete_blocks(DeleteBlocks([BlockRange(FILE, 0, 6, True)], [], []), lambda _: None)
     assert read_blocks(storage) == [b""] * 6 + BLOCKS[6:]
     assert next(tmp_path.iterdir()).stat().st_blocks * 512 < len(PLAINTEXT) / 2
+
+
+def test_failed_deletion_is_reported_and_spares_no_other_file(storage, tmp_path):
+    storage.write_blocks(ALL_BLOCKS, PLAINTEXT, lambda _: None)
+    (directory := tmp_path / "gpsl-rows-0").mkdir()
+    undeletable, events = BlockRange(StreamFile(0, FILE.key, FILE.block_bytes), 0, 1, True), []
+    storage.delete_blocks(DeleteBlocks([], [undeletable, ALL_BLOCKS], [], 5), events.append)
+    assert events == [BlocksDeleted(5, {0: "Is a directory"})] and list(tmp_path.iterdir()) == [directory]
+
+
+def test_deletion_of_a_missing_file_succeeds_on_a_read_only_disk(storage, monkeypatch):
+    monkeypatch.setattr(os, "unlink", Mock(side_effect=OSError(errno.EROFS, "Read-only file system")))
+    events = []
+    storage.delete_blocks(DeleteBlocks([ALL_BLOCKS], [ALL_BLOCKS], []), events.append)
+    assert events == [BlocksDeleted(0, {})]
 
 
 def test_blocks_that_would_use_the_reserved_space_go_to_memory(storage, tmp_path):

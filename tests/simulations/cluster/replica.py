@@ -128,7 +128,8 @@ class GatewayProcess:
 
     def _dial_peer(self, replica_id, _, link):
         def connect_link():
-            own_id, process = self._replica.process.replica_id, self._cluster.nodes[replica_id].process
+            own_id, nodes = self._replica.process.replica_id, self._cluster.nodes
+            process = nodes[replica_id].process if replica_id < len(nodes) else None
             if process is None or (own_id, replica_id) in self._cluster.network.blocked_links:
                 link.handle_close()
                 return

@@ -9,7 +9,7 @@ class SimulatedFiles:
     def __init__(self):
         self.files = {}
         self.free_bytes = 2**50
-        self.is_failing = False
+        self.is_failing = self.fails_deletions = False
 
     def count_used_bytes(self):
         return sum(len(file) - file.count(0) for file in self.files.values())
@@ -28,11 +28,17 @@ class SimulatedFiles:
         return bytes(self.files.get(address, b"")[offset : offset + byte_count])
 
     def delete_range(self, address, offset, byte_count):
+        self._check_deletion()
         if file := self.files.get(address):
             file[offset : offset + byte_count] = bytes(len(file[offset : offset + byte_count]))
 
     def delete_file(self, address, byte_count):
+        self._check_deletion()
         self.files.pop(address, None)
+
+    def _check_deletion(self):
+        if self.fails_deletions:
+            raise OSError(errno.EIO, "Input/output error")
 
     def _check_failure(self):
         if self.is_failing:

@@ -191,8 +191,8 @@ class Leader:
             index = self._log.last_index + 1
             self._log.append_entry(Entry(self.term, index, b"", (), (), replicas, self._term_nonce))
 
-    def advance_change(self) -> None:
-        """Call this on every tick."""
+    def advance_change(self, released_version: int | None) -> None:
+        """Call this on every tick, with the last `ReportHealth.released_version`."""
         replicas = self._log.replicas
         if replicas.phase == "stable" or not self._can_change_replicas():
             return
@@ -200,6 +200,8 @@ class Leader:
         match_indices[self._replica_id] = self._log.durable_index
         if not replicas.is_voter(self._replica_id):
             self.begin_transfer(self._choose_successor(), "a change of the replicas removes it")
+        elif replicas.phase == "leaving" and released_version not in (None, replicas.version):
+            return
         elif replicas.phase in ("joint", "leaving") or self._change_gate.poll_readiness(match_indices):
             self.append_replicas(replicas.advance_change())
 

@@ -87,6 +87,7 @@ class Raft:
         """The time since which this term's leader lacks an entry that is committed here."""
         self.is_application_ready = False
         self.application_problem = ""
+        self.released_version: int | None = None
         # A follower acknowledges entries without waiting for its vote file, so the log's term can be higher.
         self.term = max(vote.term, log.get_last_position()[0])
         self._voted_id: int | None = None
@@ -133,7 +134,7 @@ class Raft:
             if reason := self.leader.find_reason_to_resign(self.application_problem):
                 self._resign(reason)
             else:
-                self.leader.advance_change()
+                self.leader.advance_change(self.released_version)
                 self.leader.send_heartbeats()
             return
         if self._clock.now > self._leader_contact_time + 1:

@@ -170,7 +170,7 @@ class Coordinator:
     def handle_tick(self) -> None:
         self.spans.handle_tick()
         self.store.handle_tick()
-        self.copier.handle_tick(self.consensus_status.leader_id, self.replicas.voter_ids)
+        self.copier.handle_tick(self.consensus_status.leader_id, self.replicas)
         self.health.check_processes()
         self.leadership.handle_tick()
         self.task.handle_tick()
@@ -213,7 +213,8 @@ class Coordinator:
         self.store.handle_gateway_restart()
         self._reachability.handle_gateway_restart()
         self.operator_requests.handle_gateway_restart()
-        self.leadership.handle_worker_restart()
+        self.copier = RowCopier(self.replica_id, self.state, self.store, self._environment)
+        self.leadership.handle_worker_restart(self.copier)
         self.task.handle_trainer_restart()
         self._policies = PolicyRecorder()
         self._is_roster_stale = True
@@ -271,13 +272,14 @@ class Coordinator:
             for client, text in self._client_hours.describe_absences().items():
                 leader.client_problems[state.clients[client].name] = text
             leader.client_releases = Counter(p.release for p in self.leadership.client_profiles.values())
+        deletion_problem = self.store.deletion_tracker.problem
         return api.ReplicaStatus(
             self.replica_id,
             "unresponsive" if self.health.is_consensus_suspected else role.role,
             role.term,
             role.leader_id,
             self.health.problem
-            or "; ".join(filter(None, [role.problem, self._describe_problem()]))
+            or "; ".join(filter(None, [role.problem, self._describe_problem(), deletion_problem]))
             or ("loading the Task" if not self.task.is_ready else ""),
             state.applied_index,
             len(state.clients),
@@ -297,8 +299,10 @@ class Coordinator:
         self.leadership.call_run_leader(lambda leader: handle_session_event(leader, gateway, event))
 
     def _handle_store_event(self, event: store_messages.StoreEvent) -> None:
-        if isinstance(event, store_messages.InventoryReceived):
-            self.copier.handle_inventory(event)
+        if isinstance(event, store_messages.PeerEvent):
+            self.copier.handle_peer_event(event)
+        elif isinstance(event, store_messages.BlocksDeleted):
+            self.store.deletion_tracker.handle_result(event)
         elif isinstance(event, store_messages.DiskMeasured):
             self.store.handle_disk_measurement(event)
         elif isinstance(event, store_messages.RowsFilled):
@@ -341,7 +345,10 @@ class Coordinator:
 
     def _report_health(self) -> None:
         report = consensus.ReportHealth(
-            self.task.is_ready, self._describe_problem(), self.state.applied_index
+            self.task.is_ready,
+            self._describe_problem(),
+            self.state.applied_index,
+            self.copier.get_released_version(),
         )
         self._environment.send_to_consensus(report)
 

@@ -71,8 +71,8 @@ class Leadership:
         if self._read_retry_time is not None and self._environment.get_time() >= self._read_retry_time:
             self._read_retry_time = None
 
-    def handle_worker_restart(self) -> None:
-        self.run_leader = None
+    def handle_worker_restart(self, copier: RowCopier) -> None:
+        self.run_leader, self._copier = None, copier
 
     def call_run_leader(self, handle_event: Callable[[RunLeader], None]) -> None:
         """Any event may make the `RunLeader` abandon its run, after which it must propose nothing."""

@@ -17,6 +17,7 @@ from gpsl.sampling.permutation import INDEX_DTYPE
 MAX_BLOCK_BYTES = 2**13
 """Unless one row is larger. A window decrypts whole blocks, and each block costs a call of about 1 µs."""
 MAX_BLOCK_ROWS = 64
+KEY_BYTES = 32
 NONCE_BYTES = 12
 OVERHEAD_BYTES = NONCE_BYTES + 16
 
@@ -63,3 +64,7 @@ class BlockRange(msgspec.Struct, frozen=True, array_like=True, gc=False):
     uses_disk: bool
     uses_memory: bool = True
     """Where the blocks may be. A write ignores this, and prefers the disk if `uses_disk`."""
+
+
+TEST_FILE = BlockRange(StreamFile(1, b"", 2**16), 0, 1, uses_disk=True, uses_memory=False)
+"""For test writes. No stream has its address, because theirs are multiples of the page size."""

@@ -36,6 +36,8 @@ class DiskMeasured(Message):
     free_bytes: int = 0
     has_written: bool = False
     error: str = ""
+    has_test_file: bool = False
+    """Whether the deletion of `TEST_FILE` has failed."""
 
 
 class FillRows(Message):
@@ -68,10 +70,19 @@ class PlaintextRead(Message):
 
 
 class DeleteBlocks(Message):
+    """Answered with `BlocksDeleted`."""
+
     ranges: list[BlockRange]
     whole_files: list[BlockRange]
     transfer_ids: list[int]
     """The transfers to abort. Each is answered with a `TransferAborted` after the deletion."""
+    deletion_id: int = 0
+
+
+class BlocksDeleted(Message):
+    deletion_id: int
+    errors: dict[int, str]
+    """By the address of each file whose deletion has failed."""
 
 
 class FetchBlocks(Message):
@@ -88,7 +99,23 @@ class SendInventory(Message):
     payload: bytes
 
 
+class QueryMembership(Message):
+    """Answered with `RemovalReported` if that replica knows that this one has been removed."""
+
+    replica_id: int
+
+
+class RemovalReported(Message):
+    pass
+
+
 class CloseLink(Message):
+    replica_id: int
+
+
+class LinkLost(Message):
+    """An open link has closed without a `CloseLink`, so the peer may have restarted."""
+
     replica_id: int
 
 
@@ -139,6 +166,10 @@ StoreCommand = (
     | DeleteBlocks
     | FetchBlocks
     | SendInventory
+    | QueryMembership
     | CloseLink
 )
-StoreEvent = InventoryReceived | BlocksStored | TransferAborted | PlaintextRead | RowsFilled | DiskMeasured
+PeerEvent = InventoryReceived | LinkLost | RemovalReported
+StoreEvent = (
+    PeerEvent | BlocksStored | BlocksDeleted | TransferAborted | PlaintextRead | RowsFilled | DiskMeasured
+)

@@ -12,6 +12,7 @@ Rules:
 - The successor must miss fewer clients than the leader, so that two replicas do not alternate.
 """
 
+import logging
 from collections import Counter
 from collections.abc import Collection
 
@@ -24,6 +25,9 @@ from gpsl.replica.coordinator.environment import Environment, broadcast_command
 from gpsl.replica.messages.gateway_messages import ObserveClients
 from gpsl.replica.messages.replica_messages import ProbeReport, ProbeRequest, ReplicaMessage
 from gpsl.settings import RunSettings
+from gpsl.transport.framing import FrameError, decode_message
+
+logger = logging.getLogger(__name__)
 
 MIN_ROUND_INTERVAL_S = 0.35
 MIN_WAIT_S = 1.0
@@ -72,7 +76,11 @@ class ReachabilityMonitor:
         self._evidence.clear()
 
     def handle_peer_payload(self, peer_id: int, payload: bytes) -> None:
-        message, now = _decoder.decode(payload), self._environment.get_time()
+        try:
+            message, now = decode_message(_decoder, payload), self._environment.get_time()
+        except FrameError as error:
+            logger.warning("ignoring a message from replica %d: %s", peer_id, error)
+            return
         if isinstance(message, ProbeRequest):
             message.reconnecting_clients += self._request.reconnecting_clients
             self._request, self._request_expires_at = message, now + MESSAGE_LIFETIME_S

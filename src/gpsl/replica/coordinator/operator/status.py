@@ -127,7 +127,7 @@ def build_leader_status(state: ClusterState, leader: RunLeader, has_validation: 
 
 
 def _build_prefetch_status(leader: RunLeader, names: list[str]) -> api.PrefetchStatus | None:
-    meter, store, copier = leader.lead_meter, leader.prefetcher.store, leader.prefetcher.copier
+    meter, store, copy = leader.lead_meter, leader.prefetcher.store, leader.prefetcher.copier.status
     if meter.lead_steps is None:
         return None
     clients = [
@@ -139,10 +139,11 @@ def _build_prefetch_status(leader: RunLeader, names: list[str]) -> api.PrefetchS
         store.disk_bytes,
         store.memory_bytes,
         store.disk.problem,
-        copier.backup_id,
-        copier.copied_bytes,
-        copier.uncopied_bytes,
+        copy.backup_id,
+        copy.copied_bytes,
+        copy.uncopied_bytes,
         meter.uploaded_client_count,
+        copy.awaited_ids,
     )
 
 

@@ -6,60 +6,60 @@ Rules:
   damaged file needs no client.
 - A client's rows are taken only from an inventory that is newer than the last ledger entry which has
   withdrawn any of them.
+- Any other follower deletes its rows once the leader and the backup both have them. A replica change ends
+  only after that, and a replica that learns of its removal deletes its rows.
 """
 
 import dataclasses
 import itertools
+import logging
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 import msgspec
 
+from gpsl.consensus.replica_set import ReplicaSet
 from gpsl.ledger.run_state import RunState
 from gpsl.ledger.state import ClusterState
 from gpsl.replica.coordinator.environment import Environment, broadcast_command
+from gpsl.replica.coordinator.prefetch.copy_coverage import RemovalGate, measure_coverage
 from gpsl.replica.coordinator.prefetch.intervals import IntervalSet
 from gpsl.replica.coordinator.prefetch.store import RowStore, Transfer, TransferEvent
+from gpsl.replica.coordinator.prefetch.store_inventory import INVENTORY_DECODER, StoreInventory, StreamCopy
 from gpsl.replica.coordinator.prefetch.streams import (
-    InputLimits,
     Stream,
     StreamKey,
     find_allocation,
+    may_read_rows,
     satisfies_limits,
 )
 from gpsl.replica.coordinator.prefetch.transit_limit import BYTES_PER_CONNECTION, TransitLimit
 from gpsl.replica.coordinator.prefetch.weights import has_final_weights
 from gpsl.replica.messages import store_messages as local
-from gpsl.replica.messages.row_blocks import BlockRange, StreamFile
+from gpsl.replica.messages.copy_messages import MAX_READ_BYTES
+from gpsl.replica.messages.row_blocks import BlockRange
+from gpsl.transport.framing import FrameError, decode_message
+
+logger = logging.getLogger(__name__)
 
 INVENTORY_INTERVAL_S = 1.0
 PEER_TIMEOUT_S = 5.0
 """A peer that has sent no inventory for this long is no source and no backup."""
+REPORT_TIMEOUT_S = 10.0
+"""For this long after its last inventory or an election, a follower counts as having unknown rows."""
 FETCH_TIMEOUT_S = 60.0
 MIN_RETRY_DELAY_S, MAX_RETRY_DELAY_S = 0.5, 60.0
-MAX_FETCH_BYTES = 2**21
+MAX_FETCH_BYTES = MAX_READ_BYTES
 
 
-class StreamCopy(msgspec.Struct, array_like=True, gc=False):
-    key: StreamKey
-    file: StreamFile
-    bounds: list[int]
-    """Of the `IntervalSet` of its stored blocks."""
-    uses_disk: bool
-    uses_memory: bool
-    limits: InputLimits
-
-
-class StoreInventory(msgspec.Struct, array_like=True):
-    run_id: bytes
-    applied_index: int
-    byte_count: int
-    has_disk_problem: bool
-    streams: list[StreamCopy]
-    """The leader lists them only for its backup."""
-    backup_id: int | None
-    weights_id: bytes
-    """The leader's `RowStore.weights_id`."""
+class CopyStatus(NamedTuple):
+    backup_id: int | None = None
+    """None while `awaited_ids` has a replica, since the sizes may then be too low."""
+    copied_bytes: int = 0
+    uncopied_bytes: int = 0
+    """As in `Coverage`."""
+    awaited_ids: tuple[int, ...] = ()
+    """The followers that may have rows and have not reported them."""
 
 
 @dataclasses.dataclass
@@ -67,6 +67,8 @@ class _Peer:
     inventory: StoreInventory
     streams: dict[StreamKey, StreamCopy] = dataclasses.field(default_factory=dict)
     heard_at: float = 0.0
+    is_current: bool = False
+    """Whether `inventory` is a follower's report to this leader, and its link has stayed open since."""
     retry_time: float = 0.0
     retry_delay_s: float = MIN_RETRY_DELAY_S
 
@@ -84,8 +86,8 @@ class RowCopier:
         self, replica_id: int, state: ClusterState, store: RowStore, environment: Environment
     ) -> None:
         self.backup_id: int | None = None
-        self.copied_bytes = self.uncopied_bytes = 0
-        """On the leader, its uncommitted blocks that the backup's last inventory has, and lacks."""
+        self.status = CopyStatus()
+        """Only on the leader."""
         self._replica_id = replica_id
         self._leader_id: int | None = None
         self._state = state
@@ -97,9 +99,18 @@ class RowCopier:
         self._limit = TransitLimit()
         self._queue: dict[StreamKey, None] = {}
         """The streams of which a peer may have more, in the order of their turns."""
-        self._inventory_time = 0.0
+        self._inventory_time = self._elected_at = 0.0
+        self._report_times: dict[int, float] = {}
+        self._removal_gate = RemovalGate()
 
-    def handle_tick(self, leader_id: int | None, voter_ids: Sequence[int]) -> None:
+    def get_released_version(self) -> int | None:
+        """See `ReportHealth.released_version`."""
+        run = self._state.run
+        return (
+            self._removal_gate.released_version if run and _needs_copy(run) and _may_store_rows(run) else None
+        )
+
+    def handle_tick(self, leader_id: int | None, replicas: ReplicaSet) -> None:
         run, now = self._state.run, self._environment.get_time()
         lost_ids = {
             replica_id for replica_id, peer in self._peers.items() if now > peer.heard_at + PEER_TIMEOUT_S
@@ -108,37 +119,67 @@ class RowCopier:
         if leader_id != self._leader_id:
             lost_ids.update(self._peers.keys() & {self._leader_id})  # Its machine may be gone.
             self._leader_id, self.backup_id, self._inventory_time = leader_id, None, now
+            self.status, self._elected_at, self._removal_gate = CopyStatus(), now, RemovalGate()
             if leader_id not in (None, self._replica_id):
                 self._store.delete_memory_only_rows()
         for replica_id in sorted(lost_ids):
             self._peers.pop(replica_id, None)
             broadcast_command(self._environment, local.CloseLink(replica_id))
-        if run is None or not _needs_copy(run):
-            return
-        if not _may_store_rows(run):
+        peer_ids = [replica_id for replica_id in replicas.addresses if replica_id != self._replica_id]
+        if leader_id is None and self._store.streams and now >= self._inventory_time:
+            self._inventory_time = now + INVENTORY_INTERVAL_S
+            for replica_id in peer_ids:  # Their consensus processes do not answer a removed replica.
+                self._send_to_peer(replica_id, local.QueryMembership(replica_id))
+        if replicas.is_removed(self._replica_id):
+            self._store.delete_all_rows()
+        elif run is None or not _needs_copy(run):
+            self.status = CopyStatus()
+        elif not _may_store_rows(run):
+            self.status = CopyStatus()
             if leader_id != self._replica_id:
                 self._store.select_weights(b"")
         elif leader_id is not None and now >= self._inventory_time:
             self._inventory_time = now + INVENTORY_INTERVAL_S
             if leader_id == self._replica_id:
-                self._choose_backup(voter_ids)
-                self._measure_copy()
-            for replica_id in voter_ids if leader_id == self._replica_id else [leader_id]:
-                if replica_id != self._replica_id:
-                    self._send_inventory(run.run_id, replica_id)
+                self._choose_backup(replicas.voter_ids)
+                redundant_ids = self._measure_copy(run, replicas, peer_ids)
+                for replica_id in peer_ids:
+                    self._send_inventory(run.run_id, replica_id, replica_id in redundant_ids)
+            else:
+                self._send_inventory(run.run_id, leader_id)
 
-    def handle_inventory(self, event: local.InventoryReceived) -> None:
-        inventory, run = msgspec.msgpack.decode(event.payload, type=StoreInventory), self._state.run
-        if run is None or inventory.run_id != run.run_id:
+    def handle_peer_event(self, event: local.PeerEvent) -> None:
+        if isinstance(event, local.InventoryReceived):
+            self._handle_inventory(event)
+        elif isinstance(event, local.RemovalReported):
+            self._store.delete_all_rows()
+        elif (peer := self._peers.get(event.replica_id)) and peer.is_current:
+            peer.is_current = False
+            awaited_ids = tuple(sorted({*self.status.awaited_ids, event.replica_id}))
+            self.status = self.status._replace(backup_id=None, awaited_ids=awaited_ids)
+
+    def _handle_inventory(self, event: local.InventoryReceived) -> None:
+        try:
+            inventory, run = decode_message(INVENTORY_DECODER, event.payload), self._state.run
+        except FrameError as error:
+            logger.warning(
+                "ignoring an inventory of stored rows from replica %d: %s", event.replica_id, error
+            )
+            return
+        if run is None or inventory.run_id != run.run_id or event.replica_id == self._replica_id:
             return
         peer = self._peers.setdefault(event.replica_id, _Peer(inventory))
         peer.inventory, peer.heard_at = inventory, self._environment.get_time()
+        peer.is_current = inventory.leader_id == self._replica_id
+        self._report_times[event.replica_id] = peer.heard_at
         peer.streams = {copy.key: copy for copy in inventory.streams}
         self._queue |= dict.fromkeys(peer.streams)
         if event.replica_id == self._leader_id:
             self.backup_id = inventory.backup_id
             if inventory.weights_id and _may_store_rows(run):
                 self._store.select_weights(inventory.weights_id)
+            if inventory.is_redundant:
+                self._store.delete_all_rows()
 
     def handle_transfer_event(self, event: TransferEvent) -> None:
         """Call this after the store has handled `event`."""
@@ -203,19 +244,36 @@ class RowCopier:
 
         self.backup_id = max(sorted(self._peers.keys() & voter_ids), key=rank_peer, default=None)
 
-    def _measure_copy(self) -> None:
-        copies = {} if self.backup_id is None else self._peers[self.backup_id].streams
-        self.copied_bytes = self.uncopied_bytes = 0
-        for key, stream in self._store.streams.items():
-            if not self._store.allows_disk(key.client):
-                continue
-            copy = IntervalSet(copies[key].bounds if key in copies else ())
-            for start, stop in stream.stored.list_intervals(stream.first_block, stream.block_count):
-                missing_count = sum(high - low for low, high in copy.list_gaps(start, stop))
-                self.copied_bytes += (stop - start - missing_count) * stream.file.block_bytes
-                self.uncopied_bytes += missing_count * stream.file.block_bytes
+    def _measure_copy(self, run: RunState, replicas: ReplicaSet, peer_ids: list[int]) -> set[int]:
+        """Update `status` and the removal gate. Return the followers whose rows are redundant."""
+        now = self._environment.get_time()
+        followers = {i: peer.streams for i, peer in self._peers.items() if peer.is_current and i in peer_ids}
+        awaited_ids = tuple(
+            i
+            for i in peer_ids
+            if i not in followers
+            and now < max(self._elected_at, self._report_times.get(i, 0.0)) + REPORT_TIMEOUT_S
+        )
+        backup = {} if self.backup_id is None else followers.get(self.backup_id, {})
+        has_other_voter = replicas.voter_ids != (self._replica_id,)
+        coverage = measure_coverage(run, self._store, followers, backup if has_other_voter else None)
+        self.status = CopyStatus(
+            None if awaited_ids else self.backup_id,
+            coverage.copied_bytes,
+            coverage.uncopied_bytes,
+            awaited_ids,
+        )
+        leaving_ids = set(peer_ids).difference(replicas.voter_ids)
+        if replicas.phase == "leaving" and leaving_ids.isdisjoint(awaited_ids):
+            needed_bytes = sum(coverage.needed_bytes.get(replica_id, 0) for replica_id in leaving_ids)
+            self._removal_gate.record_progress(replicas.version, needed_bytes, now)
+        return {
+            i
+            for i, size in coverage.needed_bytes.items()
+            if followers[i] and not size and i != self.backup_id
+        }
 
-    def _send_inventory(self, run_id: bytes, replica_id: int) -> None:
+    def _send_inventory(self, run_id: bytes, replica_id: int, is_redundant: bool = False) -> None:
         store = self._store
         streams = store.streams.values() if replica_id in (self._leader_id, self.backup_id) else ()
         copies = [
@@ -238,11 +296,13 @@ class RowCopier:
             copies,
             self.backup_id,
             store.weights_id,
+            self._leader_id,
+            is_redundant,
         )
-        gateway = replica_id % self._environment.gateway_count
-        self._environment.send_to_gateway(
-            gateway, local.SendInventory(replica_id, msgspec.msgpack.encode(inventory))
-        )
+        self._send_to_peer(replica_id, local.SendInventory(replica_id, msgspec.msgpack.encode(inventory)))
+
+    def _send_to_peer(self, replica_id: int, command: local.StoreCommand) -> None:
+        self._environment.send_to_gateway(replica_id % self._environment.gateway_count, command)
 
     def _exclude_blocks(self, stream: Stream, source_key: bytes, start: int, stop: int) -> None:
         stream.excluded_copies.setdefault(source_key, IntervalSet()).add_interval(start, stop)
@@ -254,6 +314,7 @@ class RowCopier:
             copy = peer.streams.get(stream.key)
             if (
                 copy
+                and copy.file.block_bytes == stream.file.block_bytes
                 and (gaps := stream.reserved.list_gaps(start, min(stop, copy.bounds[-1])))
                 and peer.inventory.applied_index >= self._store.get_invalidation_index(stream.key.client)
                 and self._environment.get_time() >= peer.retry_time
@@ -287,12 +348,7 @@ class RowCopier:
 
 
 def _needs_copy(run: RunState) -> bool:
-    """Return whether followers should still copy rows.
-
-    After the last step, only the final evaluation reads stored rows.
-    """
-    is_evaluated = not run.validation_uploads or (run.evaluation and run.evaluation.step == run.step_count)
-    return run.settings.training.max_prefetch_bytes > 0 and not (run.is_finished and is_evaluated)
+    return run.settings.training.max_prefetch_bytes > 0 and may_read_rows(run)
 
 
 def _may_store_rows(run: RunState) -> bool:

@@ -3,7 +3,8 @@
 Rules:
 - A block is reserved from its request until its deletion, and is not requested again before its transfer has
   ended. So a late write never replaces a newer one.
-- The committed state alone decides what is deleted, so every replica deletes without a command.
+- The committed state alone decides what is deleted, so every replica deletes without a command. A deletion is
+  repeated until a gateway confirms it.
 - A change of the `RowIdentity` deletes all rows. A stream is also deleted if its rows were checked against
   higher limits than their epoch has.
 - Blocks go to the disk while `max_prefetch_bytes` and the `DiskMonitor` allow, and otherwise to memory.
@@ -25,6 +26,7 @@ from gpsl.ledger.layout import Layout
 from gpsl.ledger.row_identity import RowIdentity
 from gpsl.ledger.state import ClusterState
 from gpsl.replica.coordinator.environment import Environment
+from gpsl.replica.coordinator.prefetch.deletions import DeletionTracker, FailedDeletion
 from gpsl.replica.coordinator.prefetch.disk_monitor import DiskMonitor
 from gpsl.replica.coordinator.prefetch.intervals import Interval
 from gpsl.replica.coordinator.prefetch.streams import (
@@ -36,7 +38,14 @@ from gpsl.replica.coordinator.prefetch.streams import (
     satisfies_limits,
 )
 from gpsl.replica.messages import store_messages as local
-from gpsl.replica.messages.row_blocks import BlockFormat, BlockRange, StreamFile, get_block_format
+from gpsl.replica.messages.row_blocks import (
+    KEY_BYTES,
+    TEST_FILE,
+    BlockFormat,
+    BlockRange,
+    StreamFile,
+    get_block_format,
+)
 from gpsl.schedule.memory import TensorSizes, add_page_tables
 
 logger = logging.getLogger(__name__)
@@ -75,6 +84,7 @@ class RowStore:
         self.disk_bytes = self.memory_bytes = 0
         """Of the reserved blocks."""
         self.disk = DiskMonitor(environment)
+        self.deletion_tracker = DeletionTracker()
         self.weights_id = b""
         """The id of the final client-side weights, whose rows are copied between replicas. Empty if
         unknown."""
@@ -161,7 +171,7 @@ class RowStore:
             block_format = self.block_format
             stream = self.streams[key] = Stream(
                 key,
-                StreamFile(self._next_address, os.urandom(32), block_format.stored_bytes),
+                StreamFile(self._next_address, os.urandom(KEY_BYTES), block_format.stored_bytes),
                 block_format.count_blocks(allocation.sample_count),
                 get_first_rank(self._state.run, key.client, allocation) // block_format.row_count,
             )
@@ -211,6 +221,8 @@ class RowStore:
         return transfer
 
     def handle_disk_measurement(self, event: local.DiskMeasured) -> None:
+        if event.has_test_file:
+            self._deletions[0].whole_files.append(TEST_FILE)
         if self._state.run is None:
             return
         previous_bytes, transit_bytes = self.max_disk_bytes, 0
@@ -255,8 +267,14 @@ class RowStore:
         self.weights_id, weights_ids = weights_id, {weights_id, *other_ids}
         self._delete_streams([s for key, s in self.streams.items() if key.weights_id not in weights_ids])
 
+    def delete_all_rows(self) -> None:
+        self.loss_count += bool(self.streams)
+        self._delete_streams(list(self.streams.values()))
+
     def delete_memory_only_rows(self) -> None:
         """Call this when another replica has become the leader."""
+        if self._state.run and not self._state.run.settings.training.max_prefetch_bytes:
+            self.delete_all_rows()
         self._delete_streams([s for key, s in self.streams.items() if not self.allows_disk(key.client)])
 
     def handle_command(self, command: commands.Command) -> None:
@@ -308,6 +326,8 @@ class RowStore:
     def handle_tick(self) -> None:
         if (run := self._state.run) and run.settings.training.max_prefetch_bytes and not run.is_finished:
             self.disk.handle_tick()
+        if failures := self.deletion_tracker.take_due_failures(self._environment.get_time()):
+            self._repeat_deletions(failures)
         self._unpruned_tick_count += self._pruned_index != self._state.applied_index
         if self._unpruned_tick_count * PRUNED_STREAMS_PER_TICK > len(self.streams):
             self._prune_streams()
@@ -315,6 +335,7 @@ class RowStore:
     def handle_gateway_restart(self) -> None:
         """Every gateway has been replaced. Delete what the unfinished transfers may have written."""
         self.disk.handle_gateway_restart()
+        self.deletion_tracker.handle_gateway_restart()
         transfers, self._transfers = self._transfers, {}
         for deletion in self._deletions.values():
             deletion.transfer_ids.clear()
@@ -323,7 +344,36 @@ class RowStore:
 
     def send_deletions(self) -> None:
         while self._deletions:
-            self._environment.send_to_gateway(*self._deletions.popitem())
+            gateway, deletion = self._deletions.popitem()
+            self.deletion_tracker.add_command(deletion)
+            self._environment.send_to_gateway(gateway, deletion)
+
+    def _repeat_deletions(self, failures: list[FailedDeletion]) -> None:
+        streams = {stream.file.address: stream for stream in self.streams.values()}
+        for whole_file, blocks in failures:
+            if (stream := streams.get(whole_file.file.address)) is None:
+                self._deletions[0].whole_files.append(whole_file)
+                continue
+            if blocks.list_intervals(0, stream.first_block):
+                self._delete_data(stream, 0, stream.first_block)
+            for interval in blocks.list_intervals(stream.first_block, stream.block_count):
+                self._delete_former_blocks(stream, *interval)
+        for deletion in self._deletions.values():
+            self.deletion_tracker.record_retries(deletion, failures)
+
+    def _delete_former_blocks(self, stream: Stream, start: int, stop: int) -> None:
+        """Repeat a failed deletion, and spare the blocks that have been requested again since."""
+        for low, high in stream.reserved.list_intervals(start, stop):
+            for interval in stream.stored.list_gaps(low, high):  # Their transfer may still fail.
+                self.deletion_tracker.add_failure(BlockRange(stream.file, *interval, stream.has_disk_file))
+        for low, high in stream.stored.list_intervals(start, stop):
+            for interval in stream.on_disk.list_gaps(low, high):
+                blocks = BlockRange(stream.file, *interval, stream.has_disk_file, uses_memory=False)
+                self._get_deletion(stream).ranges.append(blocks)
+        for low, high in stream.reserved.list_gaps(start, stop):
+            stream.reserved.add_interval(low, high)
+            self.memory_bytes += (high - low) * stream.file.block_bytes
+            self._delete_blocks(stream, low, high)
 
     def _delete_client_rows(self, clients: set[int]) -> None:
         self.loss_count += bool(clients)
@@ -418,8 +468,12 @@ class RowStore:
         stream.stored.remove_interval(start, stop)
         stream.reserved.remove_interval(start, stop)
 
+    def _get_deletion(self, stream: Stream) -> local.DeleteBlocks:
+        """One gateway carries out all deletions of a stream, in order."""
+        return self._deletions[stream.key.client % self._environment.gateway_count]
+
     def _delete_data(self, stream: Stream, start: int, stop: int) -> local.DeleteBlocks:
-        deletion = self._deletions[stream.key.client % self._environment.gateway_count]
+        deletion = self._get_deletion(stream)
         if self.streams.get(stream.key) is stream:
             deletion.ranges.append(BlockRange(stream.file, start, stop, stream.has_disk_file))
         else:  # A late write may have created the file again.

@@ -68,12 +68,19 @@ def build_stream_key(client: int, allocation: Allocation, weights_id: bytes) -> 
     return StreamKey(client, allocation.epoch, get_list_id(allocation), weights_id)
 
 
+def may_read_rows(run: RunState) -> bool:
+    """After the last step, only the final evaluation reads stored rows."""
+    is_evaluated = run.evaluation and run.evaluation.step == run.step_count
+    return not run.is_finished or bool(
+        run.validation_uploads and run.epoch and not (is_evaluated or run.is_deleted)
+    )
+
+
 def find_allocation(run: RunState, key: StreamKey) -> Allocation | None:
     """Return the allocation whose rows the stream holds, or None if no later step can use them."""
     client, candidates = key.client, list[Allocation | None]()
     if key.epoch == VALIDATION_EPOCH:
-        is_evaluated = run.epoch is None or (run.evaluation and run.evaluation.step == run.step_count)
-        if not (run.is_finished and is_evaluated):
+        if may_read_rows(run):
             candidates += (upload.allocation for upload in run.validation_uploads.get(client, ()))
     elif run.epoch and key.epoch <= run.epoch.index:
         if client not in run.departures:

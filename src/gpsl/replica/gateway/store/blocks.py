@@ -8,7 +8,6 @@ Rules:
 - A block is returned only if it authenticates under its stream's key and its own number.
 """
 
-import logging
 import os
 from collections.abc import Callable, Sequence
 from typing import Any, NamedTuple, TypeVar
@@ -16,15 +15,15 @@ from typing import Any, NamedTuple, TypeVar
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
-from gpsl.replica.messages.row_blocks import NONCE_BYTES, OVERHEAD_BYTES, BlockRange
-from gpsl.replica.messages.store_messages import DeleteBlocks, DiskMeasured, StoreEvent, TransferAborted
+from gpsl.replica.messages.row_blocks import NONCE_BYTES, OVERHEAD_BYTES, TEST_FILE, BlockRange
+from gpsl.replica.messages.store_messages import (
+    BlocksDeleted,
+    DeleteBlocks,
+    DiskMeasured,
+    StoreEvent,
+    TransferAborted,
+)
 from gpsl.storage.sparse_files import SparseDisk, SparseFiles
-
-logger = logging.getLogger(__name__)
-
-TEST_FILE_ADDRESS = 1
-"""No stream has it, because their addresses are multiples of the page size."""
-TEST_FILE_BYTES = 2**16
 
 T = TypeVar("T")
 SubmitJob = Callable[[Callable[[SparseDisk], Any], Callable[[Any], None]], None]
@@ -87,11 +86,14 @@ class BlockStorage:
             decrypt_ranges([b""] * len(ranges))
 
     def delete_blocks(self, command: DeleteBlocks, emit: Callable[[StoreEvent], None]) -> None:
-        def report_deletion(_: None) -> None:
+        def report_deletion(disk_errors: dict[int, str]) -> None:
+            emit(BlocksDeleted(command.deletion_id, memory_errors | disk_errors))
             for transfer_id in command.transfer_ids:
                 emit(TransferAborted(transfer_id))
 
-        _delete_ranges(self._memory, command.ranges, command.whole_files)
+        ranges = [blocks for blocks in command.ranges if blocks.uses_memory]
+        whole_files = [blocks for blocks in command.whole_files if blocks.uses_memory]
+        memory_errors = _delete_ranges(self._memory, ranges, whole_files)
         ranges = [blocks for blocks in command.ranges if blocks.uses_disk]
         whole_files = [blocks for blocks in command.whole_files if blocks.uses_disk]
         uses_disk = bool(ranges or whole_files)
@@ -139,15 +141,18 @@ def _read_range(files: SparseFiles, blocks: BlockRange) -> bytes:
 
 def _measure_disk(disk: SparseDisk | None, tests_write: bool) -> DiskMeasured:
     assert disk
+    has_test_file, address, byte_count = False, TEST_FILE.file.address, TEST_FILE.file.block_bytes
     try:
         free_bytes = disk.measure_free_bytes()
         if tests_write:
+            has_test_file = True
             try:
-                disk.write_range(TEST_FILE_ADDRESS, 0, bytes(TEST_FILE_BYTES))
+                disk.write_range(address, 0, bytes(byte_count))
             finally:
-                disk.delete_file(TEST_FILE_ADDRESS, TEST_FILE_BYTES)
+                disk.delete_file(address, byte_count)
+                has_test_file = False
     except OSError as error:
-        return DiskMeasured(error=error.strerror or str(error))
+        return DiskMeasured(error=error.strerror or str(error), has_test_file=has_test_file)
     return DiskMeasured(free_bytes, tests_write)
 
 
@@ -172,14 +177,18 @@ def _decrypt_block(cipher: AESGCM, number: int, data: memoryview) -> bytes:
 
 def _delete_ranges(
     files: SparseFiles | None, ranges: list[BlockRange], whole_files: list[BlockRange]
-) -> None:
+) -> dict[int, str]:
+    """Return the errors, by the address of their file."""
+    errors: dict[int, str] = {}
     if files is None:
-        return
-    try:
-        for blocks in whole_files:
-            files.delete_file(blocks.file.address, blocks.stop * blocks.file.block_bytes)
-        for blocks in ranges:
-            size = blocks.file.block_bytes
-            files.delete_range(blocks.file.address, blocks.start * size, (blocks.stop - blocks.start) * size)
-    except OSError as error:
-        logger.error("cannot delete stored rows: %s", error)
+        return errors
+    for index, blocks in enumerate([*whole_files, *ranges]):
+        address, size = blocks.file.address, blocks.file.block_bytes
+        try:
+            if index < len(whole_files):
+                files.delete_file(address, blocks.stop * size)
+            else:
+                files.delete_range(address, blocks.start * size, (blocks.stop - blocks.start) * size)
+        except OSError as error:
+            errors[address] = error.strerror or str(error)
+    return errors

@@ -13,13 +13,23 @@ from gpsl.replica.gateway.peer import Channel, Peer
 from gpsl.replica.gateway.store.blocks import BlockStorage
 from gpsl.replica.gateway.store.transfer import TransferWriter
 from gpsl.replica.messages import store_messages as local
-from gpsl.replica.messages.copy_messages import CopiedBlocks, CopyRequest, InventoryUpdate, ReadBlocks
+from gpsl.replica.messages.copy_messages import (
+    CopiedBlocks,
+    CopyReply,
+    CopyRequest,
+    InventoryUpdate,
+    MembershipQuery,
+    ReadBlocks,
+    RemovalNotice,
+)
 
 
 @dataclasses.dataclass(eq=False)
 class Link:
     """A connection to a peer. The function that dials it calls the `handle_` methods."""
 
+    replica_id: int
+    emit: Callable[[local.StoreEvent], None]
     channel: Channel | None = None
     is_closed: bool = False
     unsent_requests: list[CopyRequest] = dataclasses.field(default_factory=list)
@@ -43,14 +53,26 @@ class Link:
             channel.send(*self.unsent_requests)
         self.unsent_requests = []
 
-    def handle_reply(self, reply: CopiedBlocks) -> None:
-        if writer := self.writers.pop(reply.transfer_id, None):
+    def handle_reply(self, reply: CopyReply) -> None:
+        if isinstance(reply, RemovalNotice):
+            self.emit(local.RemovalReported())
+        elif (writer := self.writers.get(reply.transfer_id)) and not writer.accepts_size(
+            len(reply.plaintext)
+        ):
+            self.handle_close()
+        elif writer:
+            del self.writers[reply.transfer_id]
             if reply.plaintext:
                 writer.write_blocks(reply.plaintext, round_trip_s=reply.round_trip_s)
             if not writer.is_complete:
                 writer.report_failure(wire.RowFailure(reply.transfer_id))
 
     def handle_close(self) -> None:
+        if self.channel:
+            self.emit(local.LinkLost(self.replica_id))
+        self.close()
+
+    def close(self) -> None:
         channel, self.channel, self.is_closed = self.channel, None, True
         if channel:
             channel.abort()
@@ -81,20 +103,26 @@ class PeerLinks:
         else:
             writer.report_failure()
 
-    def send_inventory(self, command: local.SendInventory) -> None:
-        if (link := self._open_link(command.replica_id)) and not link.has_backlog:
-            link.send_request(InventoryUpdate(command.payload))
+    def send_request(self, replica_id: int, request: CopyRequest) -> None:
+        """Send a periodic request, unless the link has a backlog."""
+        if (link := self._open_link(replica_id)) and not link.has_backlog:
+            link.send_request(request)
 
     def close_link(self, replica_id: int) -> None:
         if link := self._links.pop(replica_id, None):
-            link.handle_close()
+            link.close()
 
     def handle_request(self, peer: Peer, request: CopyRequest) -> None:
-        if not peer.is_member(self.replicas):
+        name = peer.identity.name
+        is_removed = self.replicas and name.isdecimal() and self.replicas.is_removed(int(name))
+        if is_removed and isinstance(request, MembershipQuery):
+            peer.channel.send(RemovalNotice())
+            peer.channel.close()
+        elif not peer.is_member(self.replicas):
             peer.channel.abort()
         elif isinstance(request, InventoryUpdate):
-            self._emit(local.InventoryReceived(int(peer.identity.name), request.payload))
-        else:
+            self._emit(local.InventoryReceived(int(name), request.payload))
+        elif isinstance(request, ReadBlocks):
 
             def send_blocks(blocks: list[bytes]) -> None:
                 plaintext = b"".join(blocks if all(blocks) else blocks[: blocks.index(b"")])
@@ -109,6 +137,6 @@ class PeerLinks:
             return None
         link = self._links.get(replica_id)
         if link is None or link.is_closed:
-            link = self._links[replica_id] = Link()
+            link = self._links[replica_id] = Link(replica_id, self._emit)
             self._dial(replica_id, self.replicas.addresses[replica_id], link)
         return link

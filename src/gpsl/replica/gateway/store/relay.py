@@ -10,6 +10,7 @@ from gpsl.replica.gateway.store.peer_links import DialPeer, PeerLinks
 from gpsl.replica.gateway.store.transfer import TransferWriter
 from gpsl.replica.gateway.store.uploads import UploadRelay
 from gpsl.replica.messages import store_messages as local
+from gpsl.replica.messages.copy_messages import InventoryUpdate, MembershipQuery
 from gpsl.transport.arena import SharedMemory
 
 
@@ -46,7 +47,9 @@ class StoreRelay:
             case local.FetchBlocks():
                 self.peers.fetch_blocks(command)
             case local.SendInventory():
-                self.peers.send_inventory(command)
+                self.peers.send_request(command.replica_id, InventoryUpdate(command.payload))
+            case local.QueryMembership():
+                self.peers.send_request(command.replica_id, MembershipQuery())
             case local.CloseLink():
                 self.peers.close_link(command.replica_id)
             case local.ReserveDiskSpace():

@@ -31,6 +31,11 @@ class TransferWriter:
     def is_complete(self) -> bool:
         return self.next_block == self._destination.stop
 
+    def accepts_size(self, byte_count: int) -> bool:
+        """Return whether a plaintext of this size has only whole blocks that the transfer lacks."""
+        block_count, remainder = divmod(byte_count, self._destination.file.block_bytes - OVERHEAD_BYTES)
+        return not remainder and self.next_block + block_count <= self._destination.stop
+
     def write_blocks(
         self, plaintext: memoryview, unreadable_detail: str = "", round_trip_s: float = 0.0
     ) -> None:
