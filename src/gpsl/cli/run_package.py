@@ -162,8 +162,10 @@ def measure_row(settings: "RunSettings", data_dir: Path) -> "DeclaredRow":
         raise ConfigurationError(f"--example-data {data_dir} is not a directory")
     engine = ClientEngine(settings, torch.device("cpu"))
     with convert_task_errors(f"loading --example-data {data_dir}"):
-        dataset = DatasetSource(engine, ClientContext("example", 0, data_dir), 0).load_training_dataset(0)
-        layout = SampleLoader(dataset, engine).layout
+        source = DatasetSource(engine, ClientContext("example", 0, data_dir), 0)
+        layout = SampleLoader(source.load_training_dataset(0), engine).layout
+        if layout is None and settings.is_evaluation and (dataset := source.load_validation_dataset()):
+            layout = SampleLoader(dataset, engine).layout
     if layout is None:
         raise ConfigurationError(f"--example-data {data_dir} has no readable sample")
     return DeclaredRow(str(layout), layout.value_count)
