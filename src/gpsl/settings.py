@@ -194,6 +194,8 @@ class RunSettings(Table, frozen=True):
     """Set by `gpsl evaluate`. The run validates its initial weights, and ends without a step."""
     weights_run_id: bytes = b""
     """The run of which the initial weights are an export, if the operator knows it."""
+    has_stable_split: bool | msgspec.UnsetType = msgspec.UNSET
+    """Set for every new run. Without it, the run has the former rules of `gpsl.model.split_rules`."""
 
     def disable_training(self) -> "RunSettings":
         """Return the settings of an evaluation, without those that store rows or alter the weights."""

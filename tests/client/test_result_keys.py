@@ -3,11 +3,14 @@
 import numpy as np
 import pytest
 import torch
+from torch.utils.data import Subset
 
+from gpsl import split_dataset
 from gpsl.client.validation.result_keys import ResultKeys
 from gpsl.ledger.sample_results import KEY_BYTES
 from tests.client.split_clinic import Clinic
 from tests.client.test_sample_identity import NumberedSamples, get_numbers
+from tests.client.test_validation_split import Augmented
 
 
 class UnreadableSample(NumberedSamples):
@@ -49,3 +52,15 @@ def test_samples_of_a_patient_share_their_group(tmp_path):
     validation.sample_groups = [number // 3 for number in validation.numbers]
     groups = {(number // 3, key[0]) for number, key in list_keys(Clinic(tmp_path), validation).items()}
     assert len(groups) == len(set(validation.sample_groups)) and len({group for _, group in groups}) > 10
+
+
+@pytest.mark.parametrize(("own_size", "split_size"), [(None, 6), (2, 6), (6, 2)])
+def test_coarser_groups_of_the_dataset_and_of_its_split_are_used(own_size, split_size):
+    samples = NumberedSamples(range(120), has_ids=True)
+    samples.sample_groups = own_size and [number // own_size for number in range(120)]
+    _, validation = split_dataset(samples, 0.5, groups=[number // split_size for number in range(120)])
+    validation.indices.reverse()
+    wrapper = Augmented(Subset(validation, range(len(validation))), 0)
+    keys = ResultKeys(None, wrapper, b"").compute_keys(np.arange(len(wrapper)), torch.eye(len(wrapper)), None)
+    patients = [number // 6 for number in validation.indices]
+    assert len(set(zip(patients, keys[::KEY_BYTES], strict=True))) == len(set(patients)) > 5

@@ -258,7 +258,6 @@ def test_skipped_positions_allow_a_correction_and_a_move_of_later_samples(tmp_pa
     assert sorted(get_numbers(reply)) == sorted(order[50:])
 
 
-@pytest.mark.xfail(strict=True, reason="split_dataset hashes the index of a sample's part")
 def test_inserted_part_keeps_the_split_of_the_others():
     def list_validation_numbers(parts):
         _, validation = split_dataset(ConcatDataset([build_part(part, True) for part in parts]), 0.3)

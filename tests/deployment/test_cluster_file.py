@@ -18,7 +18,11 @@ def test_replica_tables_determine_ports_and_replica_count(tmp_path):
     cluster_file = load_cluster_file(write_file(tmp_path, text), ["training.epochs=4"])
     assert cluster_file.replicas == [ReplicaAddress("a.example", 7400, 7401), ReplicaAddress("::1", 7400, 9)]
     expected = RunSettings(
-        TrainingSettings(epochs=4), ClusterSettings(replicas=2), {"cut": "a"}, has_independent_seeds=True
+        TrainingSettings(epochs=4),
+        ClusterSettings(replicas=2),
+        {"cut": "a"},
+        has_independent_seeds=True,
+        has_stable_split=True,
     )
     assert cluster_file.get_run_settings() == expected
 

@@ -13,9 +13,9 @@ import gpsl
 from benchmarks.xray_size_task import CUTS
 from gpsl.deployment.cluster_file import load_cluster_file, read_client_names
 from gpsl.errors import GpslError
-from gpsl.model.dataset_split import find_sample_groups
 from gpsl.model.export import export_weights
 from gpsl.model.loading import build_client_model, build_server_model, load_task
+from gpsl.model.sample_groups import find_groups, read_sample_groups
 from gpsl.model.state.codec import Snapshot
 from gpsl.replica.trainer.state.halves import SplitModel
 from gpsl.settings import load_toml
@@ -183,8 +183,8 @@ def test_each_patient_is_on_one_side(tmp_path, validation_fraction):
     generate_clinics(tmp_path / "data", ["a"], 40)
     task = load_task(load_settings(validation_fraction=validation_fraction))
     client = gpsl.ClientContext("a", data_dir=tmp_path / "data" / "a")
-    training = find_sample_groups(task.load_dataset(client))
-    validation = find_sample_groups(task.load_validation_dataset(client))
+    training = find_groups(task.load_dataset(client), read_sample_groups)
+    validation = find_groups(task.load_validation_dataset(client), read_sample_groups)
     assert len(training) + len(validation) == (40 if validation_fraction else 50)
     assert len(validation) == 2 * len(set(validation)) > 0
     assert set(training).isdisjoint(validation)

@@ -159,7 +159,8 @@ def _load_check_settings(bundle: "Bundle", config: Path | None, task: str | None
     settings = load_toml(config, ClusterFile).get_run_settings() if config else bundle.settings
     if settings is None:
         raise ConfigurationError("the bundle has no settings; pass --config with the cluster file")
-    return replace(settings, training=replace(settings.training, task=task or settings.training.task))
+    training = replace(settings.training, task=task or settings.training.task)
+    return replace(settings, training=training, has_stable_split=True)  # A bundle omits that setting.
 
 
 def check_client(

@@ -27,8 +27,8 @@ from gpsl.data.findings import (
 )
 from gpsl.data.patients import find_patient_column, validate_patients
 from gpsl.errors import ConfigurationError
-from gpsl.model.dataset_split import normalize_group
 from gpsl.model.metrics import MASKED_LABEL
+from gpsl.model.sample_groups import normalize_group
 
 logger = logging.getLogger(__name__)
 

@@ -24,7 +24,9 @@ class ClusterFile(RunSettings, frozen=True):
     )
 
     def get_run_settings(self) -> RunSettings:
-        return RunSettings(self.training, self.cluster, self.task, has_independent_seeds=True)
+        return RunSettings(
+            self.training, self.cluster, self.task, has_independent_seeds=True, has_stable_split=True
+        )
 
 
 def load_cluster_file(path: Path, overrides: Sequence[str] = ()) -> ClusterFile:

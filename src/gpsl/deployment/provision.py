@@ -227,7 +227,8 @@ class _BundleWriter:
             task=self.task,
             election_timeout_ms=self.election_timeout_ms,
             clients=list(roster),
-            settings=self.settings,
+            # A client of 0.5.0 refuses a bundle with a setting that it lacks.
+            settings=self.settings and msgspec.structs.replace(self.settings, has_stable_split=msgspec.UNSET),
             client_expiry=self.client_expiry,
         )
         credentials = Credentials.from_directory(directory)

@@ -3,7 +3,7 @@
 import contextlib
 import inspect
 from abc import ABC, abstractmethod
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, cast
@@ -136,18 +136,24 @@ def prefix_state_dicts(
     return {f"{half}.{key}": tensor for half, state in halves.items() for key, tensor in state.items()}
 
 
-def find_sample_ids(dataset: Dataset[Any]) -> Sequence[str] | None:
-    """A `Subset` that repeats a sample has no ids. A `ConcatDataset` prefixes them with the part's index."""
+def find_sample_ids(
+    dataset: Dataset[Any], get_prefix: Callable[[int, Dataset[Any]], str] = lambda index, _: f"{index}/"
+) -> Sequence[str] | None:
+    """A `Subset` that repeats a sample has no ids. A `ConcatDataset` adds `get_prefix` of each part."""
     if hasattr(dataset, "sample_ids"):
         return cast(Sequence[str] | None, dataset.sample_ids)
-    if type(dataset) is Subset and (sample_ids := find_sample_ids(dataset.dataset)) is not None:
+    if type(dataset) is Subset and (sample_ids := find_sample_ids(dataset.dataset, get_prefix)) is not None:
         sample_ids = list(sample_ids)  # A pandas Series is indexed by label, not by position.
         with contextlib.suppress(TypeError):  # A map-style dataset may have keys that are not integers.
             rows = [range(len(sample_ids))[index] for index in dataset.indices]
             if len(set(rows)) == len(rows):
                 return [sample_ids[row] for row in rows]
     elif type(dataset) is ConcatDataset:
-        parts = [ids for ids in map(find_sample_ids, dataset.datasets) if ids is not None]
-        if len(parts) == len(dataset.datasets):
-            return [f"{index}/{sample_id}" for index, ids in enumerate(parts) for sample_id in ids]
+        prefixed_ids: list[str] = []
+        for index, part in enumerate(dataset.datasets):
+            if (ids := find_sample_ids(part, get_prefix)) is None:
+                return None
+            prefix = get_prefix(index, part)
+            prefixed_ids += (f"{prefix}{sample_id}" for sample_id in ids)
+        return prefixed_ids
     return None

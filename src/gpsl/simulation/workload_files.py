@@ -76,5 +76,9 @@ def build_run_settings(workload: Workload) -> RunSettings:
     is_synthetic = issubclass(import_task_class(workload.training.task), SyntheticTask)
     task_config = build_task_config(workload) if is_synthetic else {}
     return RunSettings(
-        workload.training, workload.cluster, task_config | workload.task, has_independent_seeds=True
+        workload.training,
+        workload.cluster,
+        task_config | workload.task,
+        has_independent_seeds=True,
+        has_stable_split=True,
     )

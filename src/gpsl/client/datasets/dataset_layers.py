@@ -11,6 +11,7 @@ import numpy as np
 import torch
 from torch.utils.data import ConcatDataset, Subset
 
+from gpsl.model.sample_groups import has_split_groups
 from gpsl.sampling.draws import Array
 
 COMPARED_ID_COUNT = 256
@@ -25,7 +26,7 @@ def copy_wrappers(dataset: Any) -> Any:
     if type(dataset) is Subset:
         dataset = copy.copy(dataset)
         with contextlib.suppress(LookupError, TypeError):  # Training reports a sample with an invalid index.
-            while type(base := dataset.dataset) is Subset:
+            while type(base := dataset.dataset) is Subset and not any(map(has_split_groups, (dataset, base))):
                 dataset.dataset, dataset.indices = (
                     base.dataset,
                     [int(base.indices[i]) for i in dataset.indices],

@@ -14,6 +14,7 @@ from gpsl.client.datasets.row_reader import RowReader, convert_base_exception
 from gpsl.client.datasets.sample_search import compute_signature
 from gpsl.client.passes.engine import ClientEngine
 from gpsl.model.randomness import encode_generator_states, seed_generators
+from gpsl.model.split_rules import select_split_rules
 from gpsl.model.task import ClientContext, Task
 
 
@@ -26,6 +27,8 @@ class DatasetSource:
     """Whether the validation set depends on the random state, which every epoch must then repeat."""
     on_load: Callable[[float], None] | None = None
     """Receives the duration in seconds of each call of a dataset method that returns."""
+    has_former_split: bool = False
+    """Whether the client keeps a split of 0.5.0, even if a later release has started the run."""
     _is_validation_random: bool = False
     """Whether `load_validation_dataset` itself has drawn random numbers."""
     _deterministic_epoch: int | None = None
@@ -37,6 +40,7 @@ class DatasetSource:
 
     def __post_init__(self) -> None:
         self.engine.client_indices.add(self.client_index)
+        self.has_former_split |= not self.engine.settings.has_stable_split
 
     @property
     def has_validation(self) -> bool:
@@ -129,6 +133,7 @@ class DatasetSource:
         self.engine.load_count += 1
         with (
             self._report_duration(),
+            select_split_rules(self.has_former_split),
             self.engine.forbid_weight_changes("load_dataset"),
             self.engine.server_values.forbid_changes("load_dataset"),
         ):
@@ -142,7 +147,11 @@ class DatasetSource:
     def _call_load_validation_dataset(self) -> Dataset[Any] | None:
         self._validation_call_count += 1
         try:
-            with self._report_duration(), self.engine.server_values.forbid_changes("load_validation_dataset"):
+            with (
+                self._report_duration(),
+                select_split_rules(self.has_former_split),
+                self.engine.server_values.forbid_changes("load_validation_dataset"),
+            ):
                 return self.engine.task.load_validation_dataset(self.context)
         except (SystemExit, asyncio.CancelledError) as error:
             raise convert_base_exception(error) from error

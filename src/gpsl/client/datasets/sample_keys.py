@@ -5,7 +5,7 @@ import hashlib
 import os
 import statistics
 import time
-from collections.abc import Iterable, Iterator, Sized
+from collections.abc import Callable, Iterable, Iterator, Sized
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -17,7 +17,13 @@ from gpsl.client.datasets.dataset_source import DatasetSource
 from gpsl.client.datasets.row_reader import RowReader
 from gpsl.client.datasets.sample_loader import raise_if_host_error
 from gpsl.client.datasets.sample_search import compute_input_digests, hash_tensor_rows, hash_values
-from gpsl.model.dataset_split import find_sample_groups
+from gpsl.model.sample_groups import (
+    Groups,
+    find_groups,
+    read_omitted_groups,
+    read_sample_groups,
+    read_split_groups,
+)
 from gpsl.model.task import find_sample_ids
 from gpsl.sampling.draws import Array
 
@@ -115,13 +121,22 @@ def describe_row(dataset: Any, row: int) -> str:
 
 
 def list_group_keys(dataset: Any) -> Array:
-    """Return the key of each row's group, or 0 if it has none."""
-    if (groups := find_sample_groups(dataset)) is not None:
+    """Return the key of each row's group, or 0 if it has none. A dataset's own group precedes a split's."""
+    keys = list_keys_of_groups(dataset, read_sample_groups)
+    for read_groups in (read_omitted_groups, read_split_groups):
+        if not keys.all():
+            keys = np.where(keys != 0, keys, list_keys_of_groups(dataset, read_groups))
+    return keys
+
+
+def list_keys_of_groups(dataset: Any, read_groups: Callable[[Any], Groups | None]) -> Array:
+    """Unlike `find_groups`, this follows wrappers."""
+    if (groups := find_groups(dataset, read_groups)) is not None:
         return np.where([group is not None for group in groups], hash_texts(groups), np.uint64(0))
     if layer := _remove_layer(dataset):
-        return list_group_keys(layer[0])[layer[1]]
+        return list_keys_of_groups(layer[0], read_groups)[layer[1]]
     if isinstance(dataset, ConcatDataset):
-        return np.concatenate(list(map(list_group_keys, dataset.datasets)))
+        return np.concatenate([list_keys_of_groups(part, read_groups) for part in dataset.datasets])
     return np.zeros(len(dataset), np.uint64)
 
 

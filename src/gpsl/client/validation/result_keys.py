@@ -8,12 +8,14 @@ import contextlib
 import hashlib
 from typing import Any
 
+import numpy as np
 import torch
 from torch.utils._pytree import tree_leaves
 
 from gpsl.client.datasets.dataset_source import DatasetSource
-from gpsl.client.datasets.sample_keys import list_group_keys, list_sample_ids
+from gpsl.client.datasets.sample_keys import list_group_keys, list_keys_of_groups, list_sample_ids
 from gpsl.ledger.sample_results import GROUP_COUNT, KEY_BYTES
+from gpsl.model.sample_groups import read_split_groups
 from gpsl.model.tensors import encode_tensor
 from gpsl.sampling.draws import Array
 
@@ -24,7 +26,8 @@ class ResultKeys:
         self._id_keys: Array | None = None
         self._group_keys: Array | None = None
         with contextlib.suppress(Exception):  # Only the checks of the split report invalid ids and groups.
-            self._group_keys = list_group_keys(dataset)
+            candidates = list_group_keys(dataset), list_keys_of_groups(dataset, read_split_groups)
+            self._group_keys = min(candidates, key=_count_groups)  # The finer ones may divide a patient.
             if ids := list_sample_ids(source, dataset, False):
                 self._id_keys = ids.keys
 
@@ -46,6 +49,10 @@ class ResultKeys:
 
     def _hash_value(self, value: bytes) -> bytes:
         return hashlib.blake2b(value, digest_size=KEY_BYTES - 1, key=self._salt).digest()
+
+
+def _count_groups(keys: Array) -> int:
+    return len(np.unique(keys[keys != 0])) + int(np.count_nonzero(keys == 0))
 
 
 def _hash_rows(batch: Any, row_count: int) -> list[bytes]:

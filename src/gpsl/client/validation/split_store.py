@@ -3,7 +3,7 @@
 An inventory adds a generation, and reports its `SplitSummary`. Each later request has the last summary that
 has committed, which selects the history. If no stored history has it, the state is lost or out of date, and
 the history begins anew from that summary. A run from initial weights begins with the histories of their
-`Lineage`. Format 2 is `_RunFile` in MessagePack. Format 1 lacks its last two fields.
+`Lineage`. Format 2 is `_RunFile` in MessagePack. Format 1 lacks its last three fields.
 """
 
 import contextlib
@@ -76,6 +76,8 @@ class _RunFile(msgspec.Struct, frozen=True):
     """See `RunOrigin`."""
     ledger_summary: bytes = b""
     """The run's last committed summary, if a later run has found that no version has it."""
+    has_former_split: bool = True
+    """The flag of `DatasetSource` for `versions`. 0.5.0 also serves the runs that later releases start."""
 
 
 class SplitStore:
@@ -94,8 +96,12 @@ class SplitStore:
         )
         self._cached_keys: tuple[Dataset[Any], int, Array] | None = None
         """A training dataset, the `call_count` of `source` at which it was listed, and its rows' keys."""
+        self._has_split_rules = False
+        with contextlib.suppress(StateFileError):  # `load_training_dataset` reports it.
+            self._restore_split_rules()
 
     def load_training_dataset(self, epoch: int) -> Dataset[Any]:
+        self._restore_split_rules()
         if not self._source.is_split_random:
             stored = self._read_file()
             former = None if stored.versions else self._read_former_split(self._run_name)
@@ -129,7 +135,8 @@ class SplitStore:
         digests = (*base.summary_digests, _hash_summary(summary))
         versions = replace(base, history=history, summary_digests=digests), base
         sources = self.list_source_runs(context)
-        self._write_file(_RunFile(2, versions, epoch, is_random, stored.copied_keys, is_evaluation, sources))
+        stored = _RunFile(2, versions, epoch, is_random, stored.copied_keys, is_evaluation, sources)
+        self._write_file(replace(stored, has_former_split=self._source.has_former_split))
         if description := describe_skips(summary, self._run_id):
             logger.warning("from epoch %d, this client %s", epoch, description)
         return summary
@@ -173,7 +180,7 @@ class SplitStore:
 
     def has_lost_history(self, context: SplitContext) -> bool:
         """Return whether this run has had an inventory, and no stored history has the last one."""
-        summary = _decode_summary(context)
+        summary = self._decode_summary(context)
         return not self._find_version(context) and bool(
             (summary and summary.run_id == self._run_id) or self._read_former_split(self._run_name)
         )
@@ -198,12 +205,28 @@ class SplitStore:
             self._cached_keys = None
 
     def has_listed_validation_samples(self, context: SplitContext) -> bool:
-        summary, former = _decode_summary(context), self._read_former_split(self._run_name)
+        summary, former = self._decode_summary(context), self._read_former_split(self._run_name)
         return bool(
             any(version.history.kind for version in self._read_file().versions)
             or (summary and summary.run_id == self._run_id and summary.buckets)
             or (former and former.has_validation_samples)
         )
+
+    def _decode_summary(self, context: SplitContext) -> SplitSummary | None:
+        """A malformed summary counts as one of this run that admits no sample."""
+        try:
+            return msgspec.msgpack.decode(context.summary, type=SplitSummary) if context.summary else None
+        except (msgspec.DecodeError, UnicodeError, RecursionError):
+            return SplitSummary(1, self._run_id, 0, 0, None, context.step)
+
+    def _restore_split_rules(self) -> None:
+        """Keep the rules of this run's history, or else of the run whose export it evaluates."""
+        if not self._has_split_rules:
+            stored, exported_name = self._read_file(), self._source.engine.settings.weights_run_id.hex()
+            if exported_name and not stored.versions:
+                stored = self._read_file(exported_name)
+            self._source.has_former_split |= bool(stored.versions) and stored.has_former_split
+            self._has_split_rules = True
 
     def _find_version(self, context: SplitContext, run_name: str = "") -> _Version | None:
         """A request may wait for so long that its summary is no longer the last one of any version."""
@@ -233,7 +256,7 @@ class SplitStore:
 
     def _save_lost_summary(self, context: SplitContext) -> None:
         """Keep that of an earlier run whose history is lost, because this run's summary replaces it."""
-        summary = _decode_summary(context)
+        summary = self._decode_summary(context)
         if summary and summary.run_id != self._run_id:
             stored = self._read_file(name := summary.run_id.hex())
             if stored.ledger_summary != context.summary and not self._find_version(context, name):
@@ -275,7 +298,7 @@ class SplitStore:
         self, run_name: str, context: SplitContext, listing: SplitListing, lineage: Lineage
     ) -> _Version | None:
         """Begin a run's history from the ledger's summary, or from the file of an earlier release."""
-        summary = _decode_summary(context)
+        summary = self._decode_summary(context)
         if summary and summary.run_id.hex() == run_name:
             training = listing.training if summary.has_training_keys(listing) else None
             digests = (_hash_summary(context.summary),)
@@ -370,10 +393,6 @@ def _build_origin(stored: _RunFile, previous_names: list[str]) -> RunOrigin:
     return RunOrigin(
         stored.is_evaluation, has_history, stored.source_names, has_inherited, frozenset(previous_names)
     )
-
-
-def _decode_summary(context: SplitContext) -> SplitSummary | None:
-    return msgspec.msgpack.decode(context.summary, type=SplitSummary) if context.summary else None
 
 
 def _hash_summary(summary: bytes) -> bytes:
