@@ -2,6 +2,7 @@
 
 import gc
 import os
+from unittest import mock
 
 import pytest
 
@@ -21,6 +22,13 @@ OPTIONAL_MARKERS = {
 def pytest_configure(config):
     for name, description in OPTIONAL_MARKERS.items():
         config.addinivalue_line("markers", f"{name}: {description}")
+
+
+@pytest.fixture(autouse=True)
+def accept_new_labels_files():
+    """Tests read a labels file just after they have written it. The processes that they start still wait."""
+    with mock.patch("gpsl.data.labels_file.MIN_FILE_AGE_S", 0.0):  # `monkeypatch` would be undone too late.
+        yield
 
 
 def is_optional(item):

@@ -1,6 +1,9 @@
 """A small multi-label Task on `gpsl.data.ImageDataset`, and the directories that it reads."""
 
 import csv
+import os
+import subprocess
+import time
 from collections import OrderedDict
 
 import numpy as np
@@ -80,6 +83,13 @@ def write_images(directory, prefix, image_count, seed):
 def write_labels(path, rows):
     with path.open("w", newline="") as file:
         csv.writer(file).writerows([["path", *CLASSES], *rows])
+
+
+def replace_labels(directory, rows, age_s=3600):
+    """Another process replaces `labels.csv`, since a dataset ignores the writes of its own."""
+    write_labels(path := directory / "labels.tmp", rows)
+    os.utime(path, (time.time() - age_s,) * 2)
+    subprocess.run(["mv", path, directory / "labels.csv"], check=True)
 
 
 def write_clinic(directory, training_count, validation_count, seed):

@@ -2,6 +2,7 @@
 
 import errno
 import shutil
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
@@ -38,9 +39,9 @@ def upload_epoch(worker, epoch=0, previous=None):
     return allocation, list(part.indices.cast("I"))
 
 
-def list_changed_ranges(worker, allocation, first_rank=0, is_new_session=True):
+def list_changed_ranges(worker, allocation, first_rank=0):
     stored = StoredRanks(allocation, [(first_rank, allocation.sample_count)], first_rank)
-    reports = filter(None, worker.find_changed_rows([stored], is_new_session))
+    reports = filter(None, worker.find_changed_rows([stored]))
     return [bounds for report in reports for bounds in report.ranges]
 
 
@@ -64,7 +65,7 @@ def test_changed_sample_is_reported_until_its_rows_are_invalidated(tmp_path, nam
 def test_changed_sample_is_reported_although_the_leader_does_not_hold_its_row(tmp_path):
     allocation, indices = upload_epoch(start_uploader(tmp_path, dataset := ChangingSamples()))
     dataset.numbers[indices[3]], dataset.numbers[indices[42]] = 776, 777
-    reports = start_uploader(tmp_path, dataset).find_changed_rows([StoredRanks(allocation, [], 42)], True)
+    reports = start_uploader(tmp_path, dataset).find_changed_rows([StoredRanks(allocation, [], 42)])
     assert [report.ranges for report in reports if report] == [[(40, 48)]]
 
 
@@ -81,9 +82,7 @@ def test_rows_of_every_lost_sample_list_are_withdrawn_before_the_departure(tmp_p
     allocations = [upload_epoch(worker, epoch)[0] for epoch in range(2)]
     stored_ranks, reports = [StoredRanks(allocation, [(0, 40)], 0) for allocation in allocations], []
     with pytest.raises(SampleListChangedError):
-        for report in start_uploader(tmp_path, NumberedSamples(range(35))).find_changed_rows(
-            stored_ranks, True
-        ):
+        for report in start_uploader(tmp_path, NumberedSamples(range(35))).find_changed_rows(stored_ranks):
             reports.append((report.epoch, report.ranges))
     assert reports == [(0, [(0, 40)]), (1, [(0, 40)])]
 
@@ -118,20 +117,66 @@ def test_outage_withdraws_no_row(tmp_path, error):
     assert list_changed_ranges(worker, allocation) == []
 
 
-def test_rechecks_without_time_take_turns_over_all_chunks_and_epochs(tmp_path, monkeypatch):
+class VersionedSamples(ChangingSamples):
+    def get_sample_versions(self, indices):
+        for error in filter(None, map(self.errors.get, indices)):
+            raise error
+        return repr([self.numbers[index] for index in indices]).encode()
+
+
+@pytest.mark.parametrize("dataset_type", [ChangingSamples, VersionedSamples])
+@pytest.mark.parametrize("error", [FileNotFoundError(), KeyError(), OSError(errno.EIO, "")])
+def test_error_counts_as_a_change_and_hides_no_other(tmp_path, dataset_type, error):
+    worker = start_uploader(tmp_path, dataset := dataset_type())
+    allocation, indices = upload_epoch(worker)
+    dataset.numbers[indices[3]], dataset.errors[indices[42]], dataset.numbers[indices[99]] = 776, error, 777
+    assert list_changed_ranges(worker, allocation) == [(0, 8), (40, 48), (96, 100)]
+
+
+def test_sample_without_a_version_is_uploaded_as_unreadable_until_it_is_restored(tmp_path):
+    worker = start_uploader(tmp_path, dataset := VersionedSamples())
+    dataset.errors[list_indices(worker)[42]] = FileNotFoundError()
+    allocation = open_epoch(worker, 0, None)
+    assert [part.unreadable_rows for part in upload_ranks(worker, allocation, range(100))] == [[42]]
+    assert list_changed_ranges(worker, allocation) == []
+    dataset.errors.clear()
+    assert list_changed_ranges(worker, allocation) == [(40, 48)]
+
+
+@pytest.mark.parametrize("is_transient", [False, True])
+def test_unreadable_records_withdraw_the_rows_that_only_a_follower_holds(tmp_path, monkeypatch, is_transient):
+    def list_ranges():
+        return [
+            report.ranges for report in worker.find_changed_rows([StoredRanks(allocation, [], 0)]) if report
+        ]
+
+    allocation, indices = upload_epoch(start_uploader(tmp_path, dataset := ChangingSamples()))
+    worker, dataset.numbers[indices[42]] = start_uploader(tmp_path, dataset), 777
+    read_records = mock.Mock(wraps=recheck.read_upload_records, side_effect=OSError(errno.EIO, ""))
+    monkeypatch.setattr(recheck, "read_upload_records", read_records)
+    assert list_ranges() == [[(0, SAMPLE_COUNT)]]
+    if is_transient:
+        read_records.side_effect = None
+    else:
+        worker.handle_invalidation(RowsInvalidated(0, [(0, SAMPLE_COUNT)]))
+    assert list_ranges() == [[(40, 48)]] * is_transient
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_rechecks_without_time_take_turns_over_all_chunks_and_epochs(tmp_path, monkeypatch, is_restarted):
     monkeypatch.setattr(recheck, "TIME_FRACTION", 0.0)
     worker = start_uploader(tmp_path, dataset := ChangingSamples())
     first, _ = upload_epoch(worker)
     stored = [StoredRanks(a, [(0, SAMPLE_COUNT)], 0) for a in (first, upload_epoch(worker, 1, first)[0])]
-    dataset.numbers[list_indices(worker)[-1]], dataset.load_count = 777, 0
-    assert not any(worker.find_changed_rows(stored, False)) and not dataset.load_count  # They are new.
+    dataset.numbers[list_indices(worker)[-1]] = 777
     reported_epochs = []
     for _ in range(2 * -(-SAMPLE_COUNT // CHUNK_SIZE)):
-        for report in filter(None, worker.find_changed_rows(stored, False)):
+        worker = start_uploader(tmp_path, dataset) if is_restarted else worker
+        for report in filter(None, worker.find_changed_rows(stored)):
             reported_epochs.append(report.epoch)
             worker.handle_invalidation(RowsInvalidated(report.epoch, report.ranges))
             upload_ranks(worker, stored[report.epoch].allocation, range(*report.ranges[0]))
-    assert reported_epochs == [0, 1]
+    assert list(dict.fromkeys(reported_epochs) if is_restarted else reported_epochs) == [0, 1]
 
 
 def test_dataset_without_ids_may_grow_while_its_earlier_epochs_are_stored(tmp_path):

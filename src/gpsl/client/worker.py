@@ -36,9 +36,11 @@ from gpsl.client.passes.chunks import (
 )
 from gpsl.client.passes.early_loads import EarlyLoads
 from gpsl.client.passes.engine import ClientEngine
+from gpsl.client.passes.pass_cache import ChunkKey
 from gpsl.client.passes.read_ahead import ReadAhead
 from gpsl.client.passes.sealed_gradients import SealedGradients
 from gpsl.client.passes.sealed_labels import SealedLabels
+from gpsl.client.passes.window_recheck import WindowRechecker
 from gpsl.client.prefetch.recheck import Rechecker
 from gpsl.client.prefetch.row_uploader import RowUploader
 from gpsl.client.records import (
@@ -68,7 +70,7 @@ from gpsl.model.loading import convert_task_errors
 from gpsl.model.task import ClientContext
 from gpsl.model.tensors import encode_tensor
 from gpsl.protocol import client_messages as wire
-from gpsl.protocol.stored_rows import RowProgress, RowsInvalidated, StoredRanks
+from gpsl.protocol.stored_rows import RowProgress, RowsInvalidated, StoredRanks, WindowRecheck
 from gpsl.sampling.permutation import (
     INDEX_DTYPE,
 )
@@ -130,6 +132,7 @@ class ClientWorker:
             run_directory, context.client_id, engine.training.batch_size, False, PROGRESS_FILE_PREFIX
         )
         self._rechecker = Rechecker(self._epochs, run_directory)
+        self._window_rechecker = WindowRechecker(self._epochs)
         self._uploader = RowUploader(self._epochs, self._rechecker, self._append_upload_records)
         self._read_ahead = ReadAhead(
             lambda request: prefetch_chunks(split_request(self._epochs, request, request.first_row))
@@ -142,12 +145,14 @@ class ClientWorker:
             self._epochs.adopt_epochs(previous._epochs)
 
     def take_inventory(self, request: wire.InventoryRequest) -> wire.Inventory:
+        self._epochs.update_labels()
         inventory = self._inventory.take_inventory(request, max(self.chain.link_count - 1, 0))
         if self._engine.settings.is_evaluation and not inventory.sample_count:
             return replace(inventory, layout=self._validation.get_layout())
         return inventory
 
     def check_allocation(self, allocation: Allocation) -> None:
+        self._epochs.update_labels()
         self._epochs.check_allocation(allocation)
 
     def record_invalidated_range(self, invalidated_range: InvalidatedWindowRange) -> None:
@@ -165,6 +170,7 @@ class ClientWorker:
         write_last_training_run_id(self._run_directory, self._announcement.last_training_run_id)
 
     def upload_rows(self, request: wire.RowRequest, link_count: int) -> Computation:
+        self._epochs.update_labels()
         self._inventory.save_borrowed_samples(request.allocation)
         return (yield from self._uploader.upload_rows(request, link_count))
 
@@ -186,7 +192,8 @@ class ClientWorker:
             )
         )
 
-    def find_changed_rows(self, stored_ranks: list[StoredRanks], is_new_session: bool) -> Computation:
+    def find_changed_rows(self, stored_ranks: list[StoredRanks]) -> Computation:
+        self._epochs.update_labels()
         for allocation in (stored.allocation for stored in stored_ranks):
             if allocation.epoch == VALIDATION_EPOCH:
                 yield from find_changed_upload(
@@ -195,8 +202,12 @@ class ClientWorker:
         if training_ranks := [
             stored for stored in stored_ranks if stored.allocation.epoch != VALIDATION_EPOCH
         ]:
-            yield from self._rechecker.find_changed_rows(training_ranks, is_new_session)
+            yield from self._rechecker.find_changed_rows(training_ranks)
         return None
+
+    def find_changed_windows(self, request: WindowRecheck) -> Computation:
+        self._epochs.update_labels()
+        return (yield from self._window_rechecker.find_changed_windows(request))
 
     def handle_invalidation(self, invalidation: RowsInvalidated) -> None:
         self._rechecker.remove_chunks(invalidation.epoch, invalidation.ranges)
@@ -219,6 +230,7 @@ class ClientWorker:
 
     def _compute_activations(self, job: WindowJob) -> Generator[None, None, _ForwardOutcome]:
         request = job.request
+        self._epochs.update_labels()
         if request.allocation and request.head_allocation:
             positions = np.frombuffer(request.positions, INDEX_DTYPE)
             if tail_count := len(positions) - request.head_allocation.head_count:
@@ -235,13 +247,14 @@ class ClientWorker:
         activation_parts: list[memoryview] = []
         images: dict[int, ImageSize] = {}
         label_parts = []
+        sample_checksums: dict[tuple[ChunkKey, bytes], bytes] = {}
         try:
             with self._read_ahead.begin_request(request, prefetch_chunks(chunks)):
                 for chunk in chunks:
                     if activation_parts:
                         yield
                     inputs, labels, activations = run_chunk_forward(
-                        self._epochs, chunk, request.weights, images, request.spec.attempt
+                        self._epochs, chunk, request.weights, images, request.spec.attempt, sample_checksums
                     )
                     activation_parts.append(activations)
                     label_parts.append(encode_tensor(labels))
@@ -259,6 +272,7 @@ class ClientWorker:
         if len(layouts) > 1:
             raise DataError(f"the samples of its two epochs differ: {' or '.join(sorted(map(str, layouts)))}")
         layout = layouts.pop() if layouts else None
+        self._window_rechecker.add_reply(request, sample_checksums, job.link_count - 1)
         self._chain_files.wait_for_sync()
         return wire.ForwardReply(
             job.request_key,

@@ -1,6 +1,8 @@
 """A multi-label dataset for a directory of DICOM, PNG or JPEG files."""
 
 import contextlib
+import copy
+import functools
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
 
@@ -9,8 +11,9 @@ import torch
 from numpy.typing import NDArray
 from torch.utils.data import Dataset
 
-from gpsl.data.image_files import is_large_file, load_image
+from gpsl.data.image_files import UnreadableImageError, is_large_file, load_image
 from gpsl.data.labels import read_labels
+from gpsl.data.labels_file import LabelsFile
 from gpsl.data.pixel_cache import load_cached_pixels
 from gpsl.data.pixel_digests import report_pixels
 from gpsl.data.prefetch import Prefetcher
@@ -24,6 +27,7 @@ class ImageDataset(Dataset[tuple[torch.Tensor, torch.Tensor]]):
     `transform`. Labels are float32 in the order of `class_names`: 1, 0, or -1 for unknown.
 
     Construction reads only the CSV file. Indexing raises UnreadableImageError for a missing or corrupt image.
+    In a client, the dataset follows that file's later corrections and removals (`gpsl.data.labels_file`).
     """
 
     sample_ids: list[str]
@@ -39,6 +43,8 @@ class ImageDataset(Dataset[tuple[torch.Tensor, torch.Tensor]]):
     """The client compares them, and takes `directory` as a part of each id."""
 
     _prefetchers: tuple[Prefetcher[NDArray[np.float32]], ...] = ()
+    _labels_file: LabelsFile | None = None
+    _reported_change_count = 0
 
     def __init__(
         self,
@@ -62,15 +68,18 @@ class ImageDataset(Dataset[tuple[torch.Tensor, torch.Tensor]]):
         if min(self.height, self.width) < 1:
             raise ConfigurationError(f"image_size must be positive, not {image_size!r}")
         self.transform = transform
-        self.sample_ids, self.labels, self.sample_groups = read_labels(
+        read_table = functools.partial(
+            read_labels,
             self.directory / labels_file,
             self.directory,
-            class_names,
+            copy.copy(class_names),
             path_column,
             blank_label,
             other_findings,
             patient_column,
         )
+        self._labels_file = LabelsFile(self.directory / labels_file, read_table)
+        self.sample_ids, self.labels, self.sample_groups = self._labels_file.table
         self.class_names = list(class_names)
 
     @property
@@ -85,6 +94,8 @@ class ImageDataset(Dataset[tuple[torch.Tensor, torch.Tensor]]):
         return len(self.sample_ids)
 
     def __getitem__(self, index: int) -> tuple[torch.Tensor, torch.Tensor]:
+        if self._is_removed(index):
+            raise UnreadableImageError(f"the labels file no longer lists {self._get_path(index)}")
         pixels = load_cached_pixels((id(self), int(index)), lambda: self._take_pixels(index))
         report_pixels(pixels, lambda height, width: load_image(self._get_path(index), height, width))
         image = torch.from_numpy(pixels).unsqueeze(0)
@@ -95,6 +106,23 @@ class ImageDataset(Dataset[tuple[torch.Tensor, torch.Tensor]]):
         return ascii(
             [(self._read_file_version(index), self.labels[index].tolist()) for index in indices]
         ).encode()
+
+    def has_new_labels_file(self) -> bool:
+        """Return whether a new dataset would read another version of the file, which may have new rows."""
+        return bool(self._labels_file and self._labels_file.has_new_version())
+
+    def take_reload_request(self) -> bool:
+        """Return True once after each change of the file that only the Task's own code can apply."""
+        if (file := self._labels_file) is None:
+            return False
+        file.update_table()
+        is_changed, self._reported_change_count = (
+            file.change_count > self._reported_change_count,
+            file.change_count,
+        )
+        return is_changed and (
+            self.stores_samples or self.labels is not file.table.labels or file.is_table_modified()
+        )
 
     @contextlib.contextmanager
     def prefetch_samples(self, indices: Iterable[int]) -> Iterator[None]:
@@ -123,7 +151,16 @@ class ImageDataset(Dataset[tuple[torch.Tensor, torch.Tensor]]):
                 return future.result()
         return load_image(self._get_path(index), self.height, self.width)
 
+    def _is_removed(self, index: int) -> bool:
+        """Apply any change of the labels file first."""
+        if (file := self._labels_file) is None:
+            return False
+        file.update_table()
+        return self.sample_ids[index] in file.removed_paths
+
     def _read_file_version(self, index: int) -> tuple[int, int, int] | None:
+        if self._is_removed(index):
+            return None
         try:
             status = self._get_path(index).stat()
         except (OSError, ValueError):

@@ -41,6 +41,7 @@ class FileAccesses:
         self.written_modules: set[Path] = set()
         """The `.py` files that this process has generated."""
         self._accesses: dict[Path, bool] | None = None
+        self._write_counts: dict[Path, int] = {}
         self._is_observing = False
         self._thread_id = 0
         self._task_module_name = ""
@@ -48,10 +49,7 @@ class FileAccesses:
     @contextlib.contextmanager
     def record_accesses(self, task_module_name: str) -> Iterator[dict[Path, bool]]:
         """Yield whether each file that this thread opens in the block was opened for writing."""
-        if not self._is_observing:
-            self._is_observing = True
-            sys.addaudithook(self._handle_event)
-            self._observe_saved_tensors()
+        self._start_observing()
         outer = self._accesses, self._thread_id, self._task_module_name
         accesses: dict[Path, bool] = {}
         self._accesses, self._thread_id = accesses, threading.get_ident()
@@ -60,6 +58,17 @@ class FileAccesses:
             yield accesses
         finally:
             self._accesses, self._thread_id, self._task_module_name = outer
+
+    def get_write_count(self, path: Path) -> int:
+        """Return how often this process has written or replaced `path` since the first call for it."""
+        self._start_observing()
+        return self._write_counts.setdefault(Path(os.path.abspath(path)), 0)
+
+    def _start_observing(self) -> None:
+        if not self._is_observing:
+            self._is_observing = True
+            sys.addaudithook(self._handle_event)
+            self._observe_saved_tensors()
 
     def _observe_saved_tensors(self) -> None:
         """`torch.save` opens its file in native code, while `torch.load` calls `open`."""
@@ -85,6 +94,8 @@ class FileAccesses:
             path = Path(os.path.abspath(os.fsdecode(file)))
         except OSError:  # The working directory was deleted, so the call fails too.
             return
+        if is_write and path in self._write_counts:
+            self._write_counts[path] += 1
         if is_write and path.suffix == ".py":
             self.written_modules.add(path)
         if accesses is not None and path.suffix != ".pyc" and (is_write or self._is_task_read(path)):

@@ -40,6 +40,9 @@ class TaskModules:
         self._import_directories: set[Path] = set()
         """The entries of `sys.path` that may hold the user's modules."""
 
+    def get_write_count(self, path: Path) -> int:
+        return self._accesses.get_write_count(path)
+
     def import_module(self, module_name: str) -> ModuleType:
         if module_name in sys.modules:
             return importlib.import_module(module_name)

@@ -18,7 +18,7 @@ from gpsl.protocol.chain_messages import MAX_CHAIN_HEADS, ChainHead, ChainProof,
 from gpsl.protocol.fixed_point import GradientFormat
 from gpsl.protocol.package_messages import PackagePart, PackageProgress, PackageRequest
 from gpsl.protocol.signed_revocations import SignedRevocations
-from gpsl.protocol.stored_rows import RowProgress, RowsChanged, RowsInvalidated
+from gpsl.protocol.stored_rows import RowProgress, RowsChanged, RowsInvalidated, WindowRecheck, WindowsChanged
 from gpsl.protocol.versions import MIN_PROTOCOL_VERSION, PROTOCOL_VERSION, convert_known_values
 from gpsl.release import FIRST_RELEASE, RELEASE
 from gpsl.sampling.permutation import INDEX_DTYPE
@@ -434,6 +434,8 @@ class InventoryRequest(Message, tag="InventoryRequest"):
     """Instead of `tail_positions`, the reply covers this many of the last ranks of `previous_allocation`."""
     head_candidate_count: int = 0
     """If not 0, the leader derives `Inventory.excluded` from the reply's candidates, at any later time."""
+    confirmation_count: int = 0
+    """Increases when the leader repeats an answered request, because the answer has waited for others."""
 
 
 class ForwardRequest(Message, tag="ForwardRequest"):
@@ -578,6 +580,7 @@ ClientEvent = (
     | Leave
     | ReturnRequest
     | RowsChanged
+    | WindowsChanged
     | DatasetLoaded
     | Problem
 )
@@ -610,6 +613,7 @@ ControlRequest = (
     | RowsWithdrawn
     | RowProgress
     | RowsInvalidated
+    | WindowRecheck
     | Departed
     | LeavePostponed
 )

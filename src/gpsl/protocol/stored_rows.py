@@ -62,5 +62,19 @@ class RowsInvalidated(Message, tag="RowsInvalidated"):
     ranges: list[tuple[int, int]]
 
 
+class WindowRecheck(Message, tag="WindowRecheck"):
+    """These windows with a backward phase have waited. The client checks that their samples are unchanged."""
+
+    attempt: int
+    windows: list[int]
+
+
+class WindowsChanged(Message, tag="WindowsChanged"):
+    """The samples of these windows differ from the replies. A later recheck repeats a lost report."""
+
+    attempt: int
+    windows: Annotated[list[int], Meta(max_length=MAX_CHANGED_RANGES)]
+
+
 def get_recheck_interval_s(departure_timeout_s: float) -> float:
     return min(MAX_RECHECK_INTERVAL_S, departure_timeout_s)

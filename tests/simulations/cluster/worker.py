@@ -11,7 +11,7 @@ from gpsl.client.datasets.sample_list import SampleListChangedError
 from gpsl.errors import TaskError
 from gpsl.ledger.commands import VALIDATION_EPOCH
 from gpsl.protocol import client_messages as wire
-from gpsl.protocol.stored_rows import RowsChanged
+from gpsl.protocol.stored_rows import RowsChanged, WindowsChanged
 from gpsl.sampling import build_sample_order
 from gpsl.sampling.boundary import list_head_candidates, list_tail_candidates
 from gpsl.sampling.permutation import find_head_ranks
@@ -36,6 +36,7 @@ class HashWorker:
         self._uploads = client.uploads[announcement.run_id, client.disk_number]
         self._validation_uploads = client.uploads[announcement.run_id, client.disk_number, "validation"]
         self._unreadable_heads = {}
+        self._answered_requests = {}
 
     def take_inventory(self, request):
         sample_count = self._client.sample_count
@@ -115,6 +116,7 @@ class HashWorker:
         ]
         if self._client.defect == "wrong shape":
             activations.append(0)
+        self._answered_requests[spec.attempt, spec.window] = request
         return wire.ForwardReply(
             job.request_key, model.encode_values(*activations), model.encode_values(*labels)
         )
@@ -135,7 +137,7 @@ class HashWorker:
     def record_progress(self, progress):
         self._client.check_writable()
 
-    def find_changed_rows(self, stored_ranks, is_new_session):
+    def find_changed_rows(self, stored_ranks):
         for stored in stored_ranks:
             yield
             if stored.allocation.epoch == VALIDATION_EPOCH:
@@ -153,6 +155,20 @@ class HashWorker:
                 if self._uploads.get((epoch, rank)) != {order[rank] not in self._client.unreadable_indices}
             ]:
                 yield RowsChanged(epoch, ranges)
+
+    def find_changed_windows(self, recheck):
+        yield
+        requests = {
+            window: self._answered_requests.get((recheck.attempt, window)) for window in recheck.windows
+        }
+        if windows := [
+            window
+            for window, request in requests.items()
+            if not request or None in self._load_labels(request)
+        ]:
+            self._client.simulation.coverage["withdrawn open windows"] += 1
+            return WindowsChanged(recheck.attempt, windows)
+        return None
 
     def handle_invalidation(self, invalidation):
         for start, stop in invalidation.ranges:

@@ -38,7 +38,7 @@ from gpsl.protocol.chain_messages import ChainProof, HistoryRequest
 from gpsl.protocol.fixed_point import InvalidGradientError, encode_gradient
 from gpsl.protocol.masking import GradientMasker, add_sum_mask, encode_mask_context
 from gpsl.protocol.package_messages import PackagePart, PackageProgress, PackageRequest
-from gpsl.protocol.stored_rows import RowProgress, RowsInvalidated, StoredRanks
+from gpsl.protocol.stored_rows import RowProgress, RowsInvalidated, StoredRanks, WindowRecheck
 from gpsl.settings import RunSettings
 from gpsl.transport.key_agreement import MaskingKey
 
@@ -106,7 +106,8 @@ class Worker(Protocol):
         self, request: wire.ForwardRequest, rows: wire.UpcomingRows
     ) -> Generator[None, None, None]: ...
     def record_progress(self, progress: RowProgress) -> None: ...
-    def find_changed_rows(self, stored_ranks: list[StoredRanks], is_new_session: bool) -> Computation: ...
+    def find_changed_rows(self, stored_ranks: list[StoredRanks]) -> Computation: ...
+    def find_changed_windows(self, request: WindowRecheck) -> Computation: ...
     def handle_invalidation(self, invalidation: RowsInvalidated) -> None: ...
     def check_validation_dataset(self) -> None: ...
     def run_validation(
@@ -178,7 +179,8 @@ class ClientProtocol:
         self._inventory_requests: dict[int, wire.InventoryRequest] = {}
         """The last one for each epoch, until the worker takes it."""
         self._unfinished_recheck: RowProgress | None = None
-        self._rechecked_session: wire.Announcement | None = None
+        self._window_recheck: WindowRecheck | None = None
+        """The one in progress."""
         self._discard_count = 0
         """Increases whenever the row requests so far are cancelled."""
         self._blocked_s = 0.0
@@ -372,6 +374,8 @@ class ClientProtocol:
                 worker.handle_invalidation(message)
             case _ if self._is_leaving:
                 pass
+            case WindowRecheck():
+                self._begin_window_recheck(worker, message)
             case wire.InventoryRequest():
                 self._begin_inventory(worker, message)
             case wire.ReturnOffer():
@@ -463,11 +467,7 @@ class ClientProtocol:
         """A recheck runs after the uploads, unless they have kept the previous one from finishing."""
 
         def run_recheck() -> Computation:
-            is_new_session, self._rechecked_session = (
-                self._rechecked_session is not self.announcement,
-                self.announcement,
-            )
-            yield from worker.find_changed_rows(progress.stored_ranks, is_new_session)
+            yield from worker.find_changed_rows(progress.stored_ranks)
             self._unfinished_recheck = None
             return None
 
@@ -475,6 +475,18 @@ class ClientProtocol:
         self._unfinished_recheck = progress if progress.stored_ranks and not self._is_leaving else None
         if self._unfinished_recheck:
             self._schedule(priority, run_recheck(), lambda: self._unfinished_recheck is progress)
+
+    def _begin_window_recheck(self, worker: Worker, request: WindowRecheck) -> None:
+        """One in progress continues, since a long one would otherwise never reach its last window."""
+
+        def run_recheck() -> Computation:
+            report = yield from worker.find_changed_windows(request)
+            self._window_recheck = None
+            return report
+
+        if self._window_recheck is None:
+            self._window_recheck = request
+            self._schedule(_RECHECK_PRIORITY, run_recheck(), lambda: self._window_recheck is request)
 
     def _begin_backward(self, worker: Worker, request: wire.BackwardRequest) -> None:
         self._neighbor_keys |= request.masking_keys
@@ -596,6 +608,7 @@ class ClientProtocol:
     def _discard_work(self, keeps_session: bool = False) -> None:
         """`keeps_session` discards only the work of the attempt."""
         self._work.clear()
+        self._window_recheck = None
         if not keeps_session:
             self._discard_count, self._unfinished_recheck = self._discard_count + 1, None
             self._reported_download_bytes = self._awaited_confirmation = None

@@ -35,6 +35,7 @@ class InventoryTaker:
     def __init__(self, epochs: OpenEpochs, borrowed_samples: BorrowedSamples) -> None:
         self._epochs, self._source, self._borrowed_samples = epochs, epochs.source, borrowed_samples
         self._request_id: int | None = None
+        self._confirmation_count = 0
         self._list_digest = b""
         self._found_rows: dict[int, int] | None = None
         """The rows of the last request's tail candidates. Their search may outlast its connection."""
@@ -63,6 +64,8 @@ class InventoryTaker:
             self._record_tail_fingerprints(previous, previous_tail)
         # A slow load can outlast its connection, and the request is then repeated.
         is_repeated = request.request_id == self._request_id and request.epoch in epochs.data_by_epoch
+        if is_repeated and request.confirmation_count > self._confirmation_count:
+            is_repeated = not epochs.data_by_epoch[request.epoch].may_be_outdated()
         data = epochs.data_by_epoch[request.epoch] if is_repeated else epochs.load_epoch(request.epoch)
         if previous_allocation and (previous_allocation.epoch < data.epoch or previous_allocation.head_count):
             check_former_split(self._source, previous_allocation)
@@ -73,6 +76,7 @@ class InventoryTaker:
             epochs.discard_epoch(request.epoch)
             raise DataError(f"its dataset is empty, but had {previous_count} samples")
         self._request_id, self._found_rows = request.request_id, self._found_rows if is_repeated else None
+        self._confirmation_count = request.confirmation_count
         tail_candidates: list[int | None] = []
         if previous and request.tail_candidate_count:
             tail_candidates = self._map_tail_candidates(previous_tail, previous, data)

@@ -23,7 +23,7 @@ from msgspec.structs import replace
 from torch.utils.data import Dataset
 
 from gpsl.client.datasets.content_probes import is_other_content, probe_content
-from gpsl.client.datasets.dataset_layers import copy_wrappers, has_row_numbers_as_ids
+from gpsl.client.datasets.dataset_layers import copy_wrappers, has_row_numbers_as_ids, iterate_base_datasets
 from gpsl.client.datasets.dataset_parts import DatasetParts, find_dataset_parts
 from gpsl.client.datasets.dataset_source import DatasetSource
 from gpsl.client.datasets.row_reader import RowReader
@@ -47,6 +47,7 @@ from gpsl.client.passes.pass_cache import ChunkKey
 from gpsl.client.state_file import StateFile
 from gpsl.client.validation.split_listing import SplitListing
 from gpsl.client.validation.split_store import SplitStore
+from gpsl.data.labels_file import allow_label_updates
 from gpsl.data.pixel_digests import ImageSize
 from gpsl.errors import DataError, DatasetLoadError, TaskError
 from gpsl.ledger.commands import Allocation
@@ -77,7 +78,7 @@ class EpochData:
     call_count: int = 0
     """`DatasetSource.call_count` when the epoch was last selected."""
     needs_load: bool = False
-    """Whether the last repetition of the load has failed."""
+    """Whether the last repetition of the load has failed, or the labels have changed since."""
     content_probes: bytes = b""
     """The content probes of `current_list`, once an inventory has reported them."""
     label_magnitude: float = 0.0
@@ -98,10 +99,12 @@ class EpochData:
     """The epoch's part of the boundary step, by chunk key and indices."""
     tail_images: dict[tuple[ChunkKey, bytes], dict[int, ImageSize]] = dataclasses.field(default_factory=dict)
     """The pixel digests of each of `tail_batches`."""
+    tail_check_times: dict[tuple[ChunkKey, bytes], float] = dataclasses.field(default_factory=dict)
+    """The monotonic time at which each of `tail_batches` was loaded, or last found unchanged."""
     tail_fingerprints: dict[tuple[int, ...], dict[int, bytes]] = dataclasses.field(default_factory=dict)
     """For a dataset without ids, the fingerprints of the epoch's tail, by its indices."""
     reload_at: float = 0.0
-    """The monotonic time from which any burst of missing rows discards the dataset."""
+    """The monotonic time from which a burst of missing rows, or a confirmation, discards the dataset."""
     failed_requests: set[tuple[int, int, int]] = dataclasses.field(default_factory=set)
     """The requests with a burst of missing rows. The leader repeats one while it waits for the rows."""
 
@@ -112,6 +115,17 @@ class EpochData:
     def record_fingerprints(self) -> None:
         if not getattr(self.dataset, "has_fixed_order", False):
             self.initial_fingerprints = compute_signature(self.loader).fingerprints
+
+    def list_image_datasets(self) -> list[Any]:
+        """`ImageDataset` cannot be imported without the `images` extra."""
+        bases = iterate_base_datasets(self.dataset)
+        return [base for base in bases if hasattr(type(base), "take_reload_request")]
+
+    def may_be_outdated(self) -> bool:
+        datasets = self.list_image_datasets()
+        return time.monotonic() >= self.reload_at or any(
+            dataset.has_new_labels_file() for dataset in datasets
+        )
 
     def is_unreadable(self, index: int) -> bool:
         return self.loader.check_row(self.committed_list.get_rows(np.array(index)).item()) is not None
@@ -136,6 +150,7 @@ class OpenEpochs:
         """The head candidates that may be unreadable, by epoch, list digest and index. The value is True if
         only the augmentation failed, which no check shows. An inventory checks the others."""
         self._training_epoch = 0
+        self._labels_updated_at: float | None = None
         self._use_log: UseLog | None = None
         """The last one that was opened. It remembers a refusal through a new load."""
 
@@ -162,6 +177,15 @@ class OpenEpochs:
     def discard_epoch(self, epoch: int) -> None:
         """Make the next request load the dataset, and list its samples, again."""
         self.data_by_epoch.pop(epoch, None)
+
+    def update_labels(self) -> None:
+        """Apply the changes of labels files. Call it between requests, since each needs repeatable loads."""
+        if (allowed_at := allow_label_updates()) == self._labels_updated_at:
+            return
+        self._labels_updated_at = allowed_at
+        for data in self.data_by_epoch.values():
+            for dataset in data.list_image_datasets():
+                data.needs_load |= dataset.take_reload_request() and data.current_list.ids is not None
 
     def set_training_epoch(self, epoch: int) -> None:
         """Delete the use logs that no request can need. A client may upload far ahead of `epoch`."""

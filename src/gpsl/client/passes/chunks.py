@@ -4,6 +4,7 @@ import contextlib
 import itertools
 import logging
 import math
+import time
 from collections.abc import Iterable, Iterator
 from typing import Any, NamedTuple
 
@@ -17,7 +18,7 @@ from gpsl.client.datasets.sample_loader import (
     describe_sample_error,
     raise_if_host_error,
 )
-from gpsl.client.passes.inputs import measure_magnitude
+from gpsl.client.passes.inputs import hash_batch, measure_magnitude
 from gpsl.client.passes.pass_cache import ChunkKey
 from gpsl.data.pixel_digests import ImageSize, PixelCollector
 from gpsl.errors import DataError
@@ -30,6 +31,9 @@ from gpsl.sampling.permutation import (
 )
 
 logger = logging.getLogger(__name__)
+
+MAX_AGE_S = 30.0
+"""A sample that is deleted or changed after an early load, or that of a tail, can be sent for this long."""
 
 
 class LoadedBatch(NamedTuple):
@@ -59,6 +63,14 @@ class Chunk(NamedTuple):
     @property
     def is_preloaded(self) -> bool:
         return bool(self.data.tail_batches) and self.batch_key in self.data.tail_batches
+
+    def hash_current_samples(self) -> bytes | None:
+        """Return None if they are unreadable. Unless the epoch is selected, only a match is conclusive."""
+        loader, rows = self.data.loader, self.dataset_rows
+        with contextlib.suppress(Exception), loader.prefetch_rows(rows):
+            if not self.data.needs_load:
+                return hash_batch([], loader.load_rows(rows, *self.key), b"")
+        return None
 
     def find_unreadable_rows(self) -> dict[int, str]:
         return self.data.loader.find_unreadable_rows(
@@ -130,6 +142,18 @@ def preload_tail(epochs: OpenEpochs, allocation: Allocation, positions: Array, w
         images = chunk.data.tail_images.setdefault(chunk.batch_key, {})
         with contextlib.suppress(UnreadableChunkError, InputOutlierError), prefetch_chunks([chunk]):
             chunk.data.tail_batches[chunk.batch_key] = load_chunk(epochs, chunk, images)
+            chunk.data.tail_check_times.setdefault(chunk.batch_key, time.monotonic())
+
+
+def _recheck_tail(chunk: Chunk) -> None:
+    """Discard the preloaded batch of `chunk` if it has waited, and its samples have changed meanwhile."""
+    data, key, now = chunk.data, chunk.batch_key, time.monotonic()
+    if now >= data.tail_check_times[key] + MAX_AGE_S:
+        if chunk.hash_current_samples() == hash_batch([], data.tail_batches[key], b""):
+            data.tail_check_times[key] = now
+        else:
+            del data.tail_batches[key], data.tail_check_times[key]
+            data.tail_images[key].clear()
 
 
 def read_chunk(loader: SampleLoader, chunk: Chunk) -> LoadedBatch:
@@ -148,6 +172,8 @@ def _check_batch(
 def load_chunk(epochs: OpenEpochs, chunk: Chunk, images: dict[int, ImageSize]) -> tuple[Any, torch.Tensor]:
     """Return the checked inputs and labels of `chunk`, and add its pixel digests to `images`."""
     data = chunk.data
+    if chunk.is_preloaded:
+        _recheck_tail(chunk)
     batch = data.tail_batches[chunk.batch_key] if chunk.is_preloaded else None
     loader = (data if batch else epochs.select_epoch(data)).loader
     assert data.allocation
@@ -188,9 +214,15 @@ def run_chunk_forward(
     weights: memoryview,
     images: dict[int, ImageSize],
     attempt: int | None = None,
+    checksums: dict[tuple[ChunkKey, bytes], bytes] | None = None,
 ) -> tuple[Any, torch.Tensor, memoryview]:
-    """Like `load_chunk`, but also return the activations. `attempt` is that of any backward pass."""
+    """Like `load_chunk`, but also return the activations. `attempt` is that of any backward pass.
+
+    The checksum of the samples is added to `checksums` first, because the model may change its inputs.
+    """
     inputs, labels = load_chunk(epochs, chunk, images)
+    if checksums is not None:
+        checksums[chunk.batch_key] = hash_batch([], (inputs, labels), b"")
     with convert_task_errors("the client model's forward pass"):
         activations = epochs.source.engine.run_forward(weights, inputs, chunk.key, attempt)
     if shape_error := chunk.data.loader.check_output_shape():

@@ -14,12 +14,16 @@ from typing import NamedTuple
 import numpy as np
 
 from gpsl.client.datasets.open_epochs import OpenEpochs
-from gpsl.client.passes.chunks import Chunk, LoadedBatch, prefetch_chunks, read_chunk, split_positions
+from gpsl.client.passes.chunks import (
+    MAX_AGE_S,
+    Chunk,
+    LoadedBatch,
+    prefetch_chunks,
+    read_chunk,
+    split_positions,
+)
 from gpsl.client.passes.pass_cache import ChunkKey
 from gpsl.protocol import client_messages as wire
-
-MAX_AGE_S = 30.0
-"""A file that is deleted or changed after an early load can still be trained on for this long."""
 
 
 class _Key(NamedTuple):

@@ -1,11 +1,18 @@
 """Checks the values of a batch, in whatever structure its inputs have."""
 
+import hashlib
 import math
 from collections.abc import Iterator, Mapping, Sequence
 from typing import Any
 
 import numpy as np
 import torch
+from torch.utils._pytree import tree_leaves
+
+from gpsl.model.tensors import encode_tensor
+from gpsl.protocol.checksum import compute_checksum, split_bytes
+
+CHECKSUM_BYTES = 8
 
 
 def iterate_tensors(value: Any) -> Iterator[torch.Tensor]:
@@ -40,6 +47,14 @@ def measure_magnitude(value: Any) -> float:
             values = tensor.numpy(force=True)  # `aminmax` lacks uint16.
             integer_magnitudes += [-float(values.min()), float(values.max())]
     return max(magnitudes or integer_magnitudes)
+
+
+def hash_batch(failures: list[bool], batch: tuple[Any, torch.Tensor] | None, salt: bytes) -> bytes:
+    """`failures` tells whether each sample that `batch` omits is unreadable now."""
+    texts = [leaf for leaf in tree_leaves(batch) if isinstance(leaf, str | bytes | int)]
+    slices = (part for tensor in iterate_tensors(batch) for part in split_bytes(encode_tensor(tensor)))
+    summary = salt + ascii((failures, texts)).encode() + compute_checksum(slices)
+    return hashlib.sha256(summary).digest()[:CHECKSUM_BYTES]
 
 
 def check_finite(batch: tuple[Any, torch.Tensor]) -> tuple[Any, torch.Tensor]:

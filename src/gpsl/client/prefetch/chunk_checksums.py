@@ -1,22 +1,20 @@
 """Summarizes the samples behind a chunk's rows, so that a recheck can tell whether they have changed."""
 
 import hashlib
+import logging
 from typing import Any
 
 import torch
-from torch.utils._pytree import tree_leaves
 from torch.utils.data import Dataset
 
 from gpsl.client.datasets.dataset_layers import iterate_base_rows
 from gpsl.client.datasets.sample_loader import raise_if_host_error
 from gpsl.client.passes.chunks import Chunk
-from gpsl.client.passes.inputs import iterate_tensors
+from gpsl.client.passes.inputs import CHECKSUM_BYTES, hash_batch
 from gpsl.model.loading import convert_task_errors
-from gpsl.model.tensors import encode_tensor
-from gpsl.protocol.checksum import compute_checksum, split_bytes
 from gpsl.sampling.draws import Array
 
-CHECKSUM_BYTES = 8
+logger = logging.getLogger(__name__)
 
 
 def compute_version_checksum(chunk: Chunk, salt: bytes) -> bytes | None:
@@ -24,7 +22,10 @@ def compute_version_checksum(chunk: Chunk, salt: bytes) -> bytes | None:
 
 
 def hash_sample_versions(source: Dataset[Any], rows: Array, salt: bytes) -> bytes | None:
-    """Return a checksum that needs no load, or None if the dataset has no `get_sample_versions`."""
+    """Return a checksum that needs no load, or None if the dataset has no versions of `rows`.
+
+    `get_sample_versions` may raise for a deleted file. The load then tells which sample is unreadable.
+    """
     digest = hashlib.sha256(salt + (rows < 0).tobytes())
     try:
         groups = list(iterate_base_rows(source, rows[rows >= 0]))
@@ -35,11 +36,12 @@ def hash_sample_versions(source: Dataset[Any], rows: Array, salt: bytes) -> byte
             return None
         try:
             versions = dataset.get_sample_versions(base_rows)
-            digest.update(versions)
         except Exception as error:
             raise_if_host_error(error)
-            with convert_task_errors("get_sample_versions"):
-                raise
+            logger.debug("get_sample_versions raised %r, so the samples are loaded", error)
+            return None
+        with convert_task_errors("get_sample_versions"):
+            digest.update(versions)
     return digest.digest()[:CHECKSUM_BYTES]
 
 
@@ -49,14 +51,6 @@ def compute_content_checksum(
     """`batch` has the inputs and labels of the samples of `chunk` outside the offsets `unreadable_rows`."""
     failures = [chunk.data.is_unreadable(int(chunk.indices[row])) for row in unreadable_rows]
     return hash_batch(failures, batch, salt)
-
-
-def hash_batch(failures: list[bool], batch: tuple[Any, torch.Tensor] | None, salt: bytes) -> bytes:
-    """`failures` tells whether each sample that `batch` omits is unreadable now."""
-    texts = [leaf for leaf in tree_leaves(batch) if isinstance(leaf, str | bytes | int)]
-    slices = (part for tensor in iterate_tensors(batch) for part in split_bytes(encode_tensor(tensor)))
-    summary = salt + ascii((failures, texts)).encode() + compute_checksum(slices)
-    return hashlib.sha256(summary).digest()[:CHECKSUM_BYTES]
 
 
 def _has_sample_versions(dataset_type: type) -> bool:

@@ -16,7 +16,8 @@ import numpy as np
 import torch
 
 from gpsl.client.datasets.sample_loader import SampleLoader
-from gpsl.client.prefetch.chunk_checksums import hash_batch, hash_sample_versions
+from gpsl.client.passes.inputs import hash_batch
+from gpsl.client.prefetch.chunk_checksums import hash_sample_versions
 from gpsl.client.state_file import StateFile, StateFileError
 from gpsl.protocol.client_messages import ValidationRequest
 from gpsl.sampling.draws import Array

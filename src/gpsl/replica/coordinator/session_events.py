@@ -3,7 +3,7 @@
 from gpsl.ledger.commands import VALIDATION_EPOCH
 from gpsl.protocol import client_messages as wire
 from gpsl.protocol import error_codes
-from gpsl.protocol.stored_rows import RowsChanged
+from gpsl.protocol.stored_rows import RowsChanged, WindowsChanged
 from gpsl.replica.coordinator.membership.client_policies import record_policy
 from gpsl.replica.coordinator.run_leader import RunLeader
 from gpsl.replica.coordinator.step.window import Window
@@ -150,6 +150,8 @@ def _handle_client_event(leader: RunLeader, client: int, event: wire.ClientEvent
             leader.background.submit_action(lambda: leader.lookahead.replace_validation_rows(client))
         case RowsChanged():
             leader.rechecks.handle_changed_rows(client, event)
+        case WindowsChanged():
+            leader.rechecks.handle_changed_windows(event)
         case wire.DatasetLoaded():
             timeout_s = leader.run.settings.cluster.departure_timeout_s
             leader.membership.timers.record_load(client, event.duration_s, timeout_s)

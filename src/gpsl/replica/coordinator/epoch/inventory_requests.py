@@ -20,6 +20,7 @@ class _Exchange:
     is_sent: bool = False
     """Whether the client's current session has had `request`."""
     answer: Inventory | None = None
+    confirmation_count: int = 0
 
 
 class InventoryRequests:
@@ -35,7 +36,8 @@ class InventoryRequests:
         if exchange.answer is None and not exchange.is_sent:
             exchange.is_sent = True
             reply_bytes = _ENCODED_INDEX_BYTES * len(request.tail_positions)
-            self._sessions.send_request(client, exchange.request, reply_bytes)
+            request = replace(exchange.request, confirmation_count=exchange.confirmation_count)
+            self._sessions.send_request(client, request, reply_bytes)
         return exchange.answer
 
     def is_pending(self, client: int, request_id: int) -> bool:
@@ -53,6 +55,12 @@ class InventoryRequests:
         """A repeated request keeps its id, because a slow load can outlast its connection."""
         if exchange := self._exchanges.get(client):
             exchange.is_sent = False
+
+    def require_confirmation(self, client: int) -> None:
+        """The request keeps its id, so the client loads its dataset again only if that may have changed."""
+        if exchange := self._exchanges.get(client):
+            exchange.answer, exchange.is_sent = None, False
+            exchange.confirmation_count += 1
 
     def discard_answer(self, client: int) -> None:
         if client in self._exchanges and self._exchanges[client].answer:

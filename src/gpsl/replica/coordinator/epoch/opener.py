@@ -1,6 +1,7 @@
 """Opens the next epoch: runs an inventory round, and before the first epoch initializes the run."""
 
 import logging
+from collections import Counter
 from collections.abc import Callable
 from typing import NamedTuple
 
@@ -10,6 +11,7 @@ from gpsl.errors import ConfigurationError
 from gpsl.ledger import commands
 from gpsl.ledger.layout import Layout
 from gpsl.protocol import client_messages as wire
+from gpsl.protocol.stored_rows import get_recheck_interval_s
 from gpsl.replica.coordinator.environment import Environment
 from gpsl.replica.coordinator.epoch.blocks import propose_blocks
 from gpsl.replica.coordinator.epoch.inventory import InventoryRound, describe_layout_mismatch
@@ -32,6 +34,10 @@ logger = logging.getLogger(__name__)
 
 RECOUNT_HEARTBEATS = 3
 """A complete round that cannot open its epoch is repeated after this many heartbeat intervals."""
+MAX_UNCONFIRMED_AGE_S = 2.0
+"""When an epoch's round is first complete, older answers are requested again: the data may have changed."""
+MAX_CONFIRMATION_COUNT = 3
+"""For one epoch. The later ones need answers above the recheck interval, and slow clients must not cycle."""
 
 
 class PendingInitialization(NamedTuple):
@@ -61,6 +67,9 @@ class EpochOpener:
         self.requests = InventoryRequests(sessions)
         self._blocked_at: float | None = None
         self._needs_recount = False
+        self._answer_times: dict[int, float] = {}
+        self._confirmation_counts: Counter[int] = Counter()
+        """By epoch."""
         self._publisher = WeightsPublisher(proposer, prepared, environment)
         self._renewed_epoch: int | None = None
         """The last epoch whose suspect recorded inventories were requested again."""
@@ -137,6 +146,7 @@ class EpochOpener:
             self._membership.timers.record_progress(client)
         elif isinstance(self.inventory, RecordedRound):
             return False
+        self._answer_times[client] = self._environment.get_time()
         if self.inventory is None:
             return self.requests.add_answer(client, inventory)
         return self.inventory.add_inventory(client, inventory)
@@ -147,7 +157,7 @@ class EpochOpener:
         if isinstance(inventory, RecordedRound):
             for client in sorted(inventory.missing_clients & run.inventories.keys()):
                 inventory.adopt_inventory(client)
-        if inventory is None or inventory.get_awaited_clients():
+        if inventory is None or inventory.get_awaited_clients() or self._confirm_answers(inventory):
             return
         layout = run.initialization.layout if run.initialization else inventory.get_majority_layout()
         mismatched = {
@@ -215,6 +225,26 @@ class EpochOpener:
             reply.schedule,
         )
         self._proposer.propose(command, [weights, state])
+
+    def _confirm_answers(self, inventory: InventoryRound) -> bool:
+        """Ask the connected clients again whose answers have waited. Return whether there are any."""
+        epoch = self._run.next_epoch_index
+        count = self._confirmation_counts[epoch]
+        if isinstance(inventory, RecordedRound) or self._blocked_at or count >= MAX_CONFIRMATION_COUNT:
+            return False
+        interval_s = get_recheck_interval_s(self._run.settings.cluster.departure_timeout_s)
+        min_time = self._environment.get_time() - (interval_s if count else MAX_UNCONFIRMED_AGE_S)
+        clients = [
+            client
+            for client in sorted(inventory.inventories)
+            if client in self._sessions and self._answer_times[client] < min_time
+        ]
+        self._confirmation_counts[epoch] += bool(clients or not count)
+        for client in clients:
+            self.requests.require_confirmation(client)
+            inventory.discard_inventory(client)
+            inventory.handle_session_opened(client)
+        return bool(clients)
 
     def _awaits_recorded_inventory(self, client: int) -> bool:
         return isinstance(self.inventory, RecordedRound) and client in self.inventory.missing_clients

@@ -1,17 +1,22 @@
 """Tells each client which of its rows have trained and which are stored, and deletes those that it withdraws.
 
 The deletion is a ledger entry, so that no follower's copy brings a withdrawn row back after a failover.
+The rows of a window with a backward phase belong to one attempt, so a new attempt replaces them. An exposed
+window keeps them, because other rows would give a second sum (`gpsl.replica.coordinator.step.seals`).
 """
 
 import functools
 
 from gpsl.ledger.commands import InvalidateRows
 from gpsl.protocol.stored_rows import (
+    MAX_CHANGED_RANGES,
     MAX_VOID_POSITION_BYTES,
     RowProgress,
     RowsChanged,
     RowsInvalidated,
     StoredRanks,
+    WindowRecheck,
+    WindowsChanged,
     get_recheck_interval_s,
 )
 from gpsl.replica.coordinator.prefetch.prefetcher import Prefetcher
@@ -28,7 +33,7 @@ class Rechecks:
         assert proposer.committed.run
         self._leader, self._proposer, self._changes, self._prefetcher = leader, proposer, changes, prefetcher
         self._run = proposer.committed.run
-        self._last_tick_time = now
+        self._last_tick_time = self._last_window_recheck_time = now
         self._due_client = 0.0
         """Passes all clients once in each interval, so that their rechecks are spread evenly."""
         self._was_idle = self._is_idle
@@ -81,6 +86,31 @@ class Rechecks:
         for client in () if self._run.is_finished else range(int(self._due_client), int(stop)):
             self.send_progress(client % client_count)
         self._last_tick_time, self._due_client = now, stop
+        if now >= self._last_window_recheck_time + interval_s / 2:
+            self._last_window_recheck_time = now
+            self._request_window_rechecks(now - interval_s / 2)
+
+    def _request_window_rechecks(self, max_requested_at: float) -> None:
+        if (pipeline := self._leader.pipeline) is None:
+            return
+        windows_by_client: dict[int, list[int]] = {}
+        for index, window in pipeline.windows.items():
+            if window.requested_at <= max_requested_at and not self._changes.seals.is_exposed(index):
+                for client in window.rows.checksums.keys() & window.rows.assignments.keys():
+                    windows_by_client.setdefault(client, []).append(index)
+        for client, indices in sorted(windows_by_client.items()):
+            request = WindowRecheck(pipeline.attempt, indices[:MAX_CHANGED_RANGES])
+            self._leader.sessions.send_request(client, request)
+
+    def handle_changed_windows(self, report: WindowsChanged) -> None:
+        def is_open() -> bool:
+            pipeline = self._leader.pipeline
+            return pipeline is not None and any(
+                pipeline.get_window(report.attempt, index) for index in report.windows
+            )
+
+        if is_open():  # The action runs only while no window is sealed.
+            self._changes.submit_change(lambda: self._leader.discard_speculation() if is_open() else None)
 
     def report_last_step(self) -> None:
         """Call this after each commit. It acts once when the run has finished or paused."""
