@@ -64,7 +64,12 @@ def find_uploads(run_directory: Path, find_index: FindIndex, has_all_reports: bo
                 readabilities.setdefault(key, []).append(row not in record.unreadable_rows)
     parts = (part for report in reports for part in (report.passed_positions, *report.replaced_positions))
     allocations = {(part.allocation.epoch, part.allocation.digest): part.allocation for part in parts if part}
-    for epoch, digest in sorted(readabilities.keys() | allocations.keys()):
+    first_lists = {p.allocation.epoch: p for report in reports[-1:] for p in report.replaced_positions[::-1]}
+    """By reopened epoch, the positions that the previous epoch's last step has borrowed."""
+    first_keys = {(epoch, part.allocation.digest) for epoch, part in first_lists.items()}
+    borrowing_epochs = set()
+    keys = readabilities.keys() | allocations.keys()
+    for epoch, digest in sorted(keys, key=lambda key: (key[0], key not in first_keys, key[1])):
         index, is_dataset_index = find_index(run_id, epoch, digest)
         uploads = readabilities.get((epoch, digest), [])
         if index is None or not (uploads or index < allocations[epoch, digest].sample_count):
@@ -74,6 +79,10 @@ def find_uploads(run_directory: Path, find_index: FindIndex, has_all_reports: bo
             run_id, epoch, is_dataset_index, "unknown", 0, None, bool(uploads), uploads[-1:] == [False]
         )
         upload = history.find_outcome(upload, set(uploads))
+        if upload.state == "trained" and (epoch, digest) in first_keys:
+            borrowing_epochs.add(epoch)
+        elif epoch in borrowing_epochs and history.is_before(first_lists[epoch].stop, not is_dataset_index):
+            continue  # The later list only repeats the borrowed samples at its first positions.
         if upload.state != "trained" and not has_all_reports:
             upload = msgspec.structs.replace(upload, state="unknown", after_step=0)
         if upload.state == "trained" or True in uploads:
@@ -104,6 +113,14 @@ class _SampleProgress:
         if all(report.void_positions is None for report in reports[count:]) and readabilities != {True}:
             return unknown  # It may have been unreadable at its slot.
         return replace(unknown, state="trained", after_step=after_step, by_step=reports[count].step)
+
+    def is_before(self, stop: int, default: bool) -> bool:
+        """Return whether the sample's position is below `stop`, or `default` if no report has its list."""
+        parts = (
+            part for report in self._reports for part in (report.passed_positions, *report.replaced_positions)
+        )
+        positions = {self._find_position(part.allocation) for part in parts if part} - {-1}
+        return max(positions) < stop if positions else default
 
     @functools.cached_property
     def _is_list_replaced(self) -> bool:

@@ -14,6 +14,7 @@ import time
 from collections.abc import Iterator
 from contextlib import ExitStack, suppress
 from datetime import datetime
+from pathlib import Path
 from typing import NamedTuple
 
 import torch
@@ -32,6 +33,7 @@ from gpsl.model.loading import import_task_class
 from gpsl.model.task_modules import TASK_MODULES
 from gpsl.processes import exit_with_parent
 from gpsl.protocol import client_messages as wire
+from gpsl.protocol.process_ids import create_process_id
 from gpsl.release import RELEASE
 from gpsl.sampling.permutation import INDEX_DTYPE
 from gpsl.settings import RunSettings
@@ -50,6 +52,7 @@ MAX_OUTAGE_LOG_INTERVAL_S = 600.0
 IMPORT_RETRY_INTERVAL_S = 10.0
 RESTART_DELAY_S = 0.05
 """Lets the event loop close the connections, and handle a stop signal that has already arrived."""
+_BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
 
 
 class ProcessContext(NamedTuple):
@@ -119,7 +122,7 @@ class _SingleRunRunner(_LoggingRunner):
             self._packages = PackageStore(
                 config.state_directory, authority, config.policy, len(config.replicas.target_ids)
             )
-        process_id = state.session_process_id if state else None
+        process_id = state.session_process_id if state else _create_process_id(config.state_directory)
         super().__init__(config, resources, dialer, process_id=process_id, packages=self._packages)
         self.needs_restart = asyncio.Event()
         self._run_id: bytes | None = None
@@ -313,6 +316,15 @@ async def _report_expiry(expires_at: datetime) -> None:
                 f"{expires_at:%Y-%m-%d}",
             )
         await asyncio.sleep(remaining_s if 0 < remaining_s < EXPIRY_LOG_INTERVAL_S else EXPIRY_LOG_INTERVAL_S)
+
+
+def _create_process_id(state_directory: Path) -> int | None:
+    """A copy of the directory has another inode, or is on a host with another boot id."""
+    try:
+        status, boot_id = state_directory.stat(), _BOOT_ID_PATH.read_bytes()
+    except OSError:
+        return None
+    return create_process_id(b"%b %d %d" % (boot_id, status.st_dev, status.st_ino))
 
 
 def _lock_state_directory(config: ClientConfig, process: ProcessContext, stack: ExitStack) -> int:

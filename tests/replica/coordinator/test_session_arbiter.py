@@ -4,6 +4,7 @@ from unittest.mock import Mock
 
 import pytest
 
+from gpsl.protocol.process_ids import create_process_id
 from gpsl.replica.coordinator.membership.session_arbiter import SessionArbiter
 from gpsl.replica.coordinator.membership.sessions import Sessions
 from gpsl.replica.messages.gateway_messages import CloseSession
@@ -77,3 +78,11 @@ def test_new_leader_learns_of_the_first_process_from_the_refused_one(refusal_age
     assert arbiter.get_conflicting_clients() == [CLIENT] * has_conflict
     assert arbiter.confirm_unreadable_samples(CLIENT, ["a"]) != has_conflict
     assert arbiter.admit_session(CLIENT, 1, FIRST_PROCESS) == has_conflict
+
+
+def test_restart_on_the_same_state_directory_is_no_second_process():
+    arbiter = Leader().arbiter
+    assert arbiter.admit_session(CLIENT, 0, create_process_id(b"directory"))
+    assert arbiter.admit_session(CLIENT, 1, create_process_id(b"directory"))
+    assert arbiter.confirm_unreadable_samples(CLIENT, ["sample"])
+    assert not arbiter.admit_session(CLIENT, 0, create_process_id(b"its copy"))

@@ -20,7 +20,7 @@ from gpsl.schedule.memory import TensorSizes
 from gpsl.settings import ClusterSettings, RunSettings, TrainingSettings
 from tests.deployment.packages import AUTHORITY, sign_settings
 from tests.replica.coordinator.test_operator_requests import Replica
-from tests.simulations.cluster.model import FINGERPRINT
+from tests.simulations.cluster.model import FINGERPRINT, LAYOUT
 
 ARCHIVE = encode_archive({"study.py": b""})
 SETTINGS = RunSettings(TrainingSettings(8, task="study:Task"))
@@ -134,3 +134,12 @@ def test_client_with_a_zone_that_the_leader_cannot_resolve_does_not_time_out(tim
     assert (
         set(leader.membership.timers.suspended_clients) == {1} and time_zone in hours.describe_absences()[1]
     )
+
+
+def test_other_code_discards_the_weights_that_the_former_code_has_published():
+    replica, build = start_run(SETTINGS), commands.Build("0.6.0", "", "", True, "cpu")
+    replica.send_trainer_reply(trainer.TrainerStarted(build))
+    replica.send_trainer_reply(replace(PREPARED, task_digest="former"))
+    replica.commit_commands(commands.PublishWeights(bytes(32), LAYOUT, None, None, 2))
+    replica.send_trainer_reply(replace(PREPARED, task_digest="edited"))
+    assert replica.state.run.build.task_digest == "edited" and replica.state.run.publication is None

@@ -160,8 +160,7 @@ class ChainCheck:
         """Any committed version is valid here. `UploadDecoder` compares it with that of each row's window."""
         for record in records:
             version = record.weights_version
-            publication = self._history.publication
-            if publication and (version, record.weights_digest) == (0, publication.weights_digest):
+            if version == 0 and record.weights_digest in self._history.published_digests:
                 continue
             if not 0 <= version < record.link_count or (version >= self._link_count and self._is_final):
                 problem = "before its commit"

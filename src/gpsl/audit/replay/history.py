@@ -103,7 +103,7 @@ class History:
     settings: RunSettings
     client_names: list[str]
     initialization: commands.InitializeRun | None = None
-    publication: commands.PublishWeights | None = None
+    published_digests: set[bytes] = dataclasses.field(default_factory=set)
     schedule: ScheduleReplay | None = None
     step_count: int = 0
     commits: SpillArray = dataclasses.field(default_factory=lambda: SpillArray(COMMIT_DTYPE))

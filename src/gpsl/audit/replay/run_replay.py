@@ -65,7 +65,7 @@ class _RunReplay:
                 self.history.initialization, self.history.schedule = command, ScheduleReplay(command)
                 self._append_link(0, command.weights_digest, logged.digest)
             case commands.PublishWeights():
-                self.history.publication = command
+                self.history.published_digests.add(command.weights_digest)
             case commands.RecordHoldings():
                 for client, sample_count in command.sample_counts.items():
                     self._update_max_sample_counts(client, sample_count)

@@ -79,3 +79,5 @@ class RecordBuild(RequestedCommand, frozen=True, tag="RecordBuild"):
     step: int
     replica_id: int
     build: Build
+    discards_publication: bool = False
+    """Whether other code voids the run's `PublishWeights`. False before format 7."""

@@ -87,6 +87,8 @@ class RecordLeave(BaseCommand, frozen=True, tag="RecordLeave"):
 
     client: int
     is_leaving: bool
+    is_for_suspended_run: bool = False
+    """Whether it applies to the training run that the current evaluation has suspended."""
 
 
 class AdmitClient(BaseCommand, frozen=True, tag="AdmitClient"):

@@ -102,7 +102,7 @@ def _dispatch_command(run: RunState, command: commands.Command, payload: bytes) 
         case commands.RecordEvaluation():
             return checkpoints.record_evaluation(run, command)
         case commands.RecordBuild():
-            checkpoints.record_build(run, command.build)
+            return checkpoints.record_build(run, command)
         case commands.SkipBackward():
             legacy.skip_backward(run, command.windows)
         case commands.RestoreBackward():

@@ -31,8 +31,14 @@ def record_evaluation(run: RunState, command: commands.RecordEvaluation) -> Effe
     return Effects(released)
 
 
-def record_build(run: RunState, build: commands.Build) -> None:
+def record_build(run: RunState, command: commands.RecordBuild) -> Effects:
+    build = command.build
     if run.early_stopping:
         run.early_stopping.record_build(build, run.build)
-    run.best_checkpoints.has_new_code |= bool(run.build and not build.has_same_code(run.build))
+    has_new_code = bool(run.build and not build.has_same_code(run.build))
+    run.best_checkpoints.has_new_code |= has_new_code
     run.build = build
+    if has_new_code and command.discards_publication and run.publication and not run.initialization:
+        digest, run.publication = run.publication.weights_digest, None
+        return Effects((digest,))
+    return Effects()

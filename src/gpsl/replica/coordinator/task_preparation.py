@@ -151,7 +151,7 @@ class TaskPreparation:
     def record_build(self, proposer: Proposer) -> None:
         run = proposer.proposed.run
         if run and self.build and self.build != run.build and not run.is_finished:
-            proposer.propose(commands.RecordBuild(run.step_count, self._replica_id, self.build))
+            proposer.propose(commands.RecordBuild(run.step_count, self._replica_id, self.build, True))
 
     def describe_build_problem(self) -> str:
         """Return why this build must not train the run, or "". Another build could round differently (P6)."""

@@ -20,6 +20,7 @@ from gpsl.protocol import client_messages as wire
 from gpsl.protocol import error_codes, operator_messages
 from gpsl.protocol.chain_messages import HistoryRequest
 from gpsl.protocol.package_messages import PackageProgress, PackageRequest
+from gpsl.protocol.process_ids import may_run_together
 from gpsl.protocol.signed_revocations import RevocationSigner
 from gpsl.protocol.versions import MIN_PROTOCOL_VERSION, PROTOCOL_VERSION
 from gpsl.release import RELEASE, describe_mismatch
@@ -492,7 +493,7 @@ class Gateway:
             self._refuse_peer(peer, "the client saw commits that the leader does not have")
         elif not self._is_valid_key(masking_key, join.run_id):  # Its neighbors would fail in its place.
             self._refuse_peer(peer, "the client's masking key is invalid, or not signed by it for this run")
-        elif previous and previous.process_id != join.process_id and not previous.is_silent:
+        elif previous and may_run_together(previous.process_id, join.process_id) and not previous.is_silent:
             self._refuse_peer(peer, wire.SECOND_PROCESS_DETAIL, error_codes.SECOND_PROCESS)
             self._emit(local.SessionRefused(client))
         elif previous is not peer:  # Two announcements of one term may both be answered after the second.

@@ -137,12 +137,7 @@ class Membership:
                 self.report_problem(client, SAMPLE_LIST_CHANGED, is_outage=True)
             elif leave.reason == "announced":
                 run = self._run
-                if (
-                    run.is_present(client)
-                    or client in run.inventories
-                    or client in run.recounts
-                    or run.departures[client].reason in commands.GUARDED_REASONS
-                ):
+                if _counts_on_client(run, client):
                     if not run.is_finished:
                         return True  # The drop guard counts it until its announcement is on record.
                     if not run.is_stopped and client not in run.leaving_clients:
@@ -161,6 +156,9 @@ class Membership:
         self._returning_clients.discard(client)
         if leave.reason == "announced":
             self.presence.offline_clients.add(client)
+            suspended = self._proposer.proposed.suspended_run
+            if suspended and _counts_on_client(suspended, client) and client not in suspended.leaving_clients:
+                self._proposer.propose(commands.RecordLeave(client, True, is_for_suspended_run=True))
         if needs_departure():
             self._changes.submit_change(depart_client)
             if leave.reason == "announced" and self._changes.repeats_sealed_windows:
@@ -346,3 +344,13 @@ def build_departure(
 
 def is_excluded_by_operator(departure: commands.Departure | None) -> bool:
     return departure is not None and departure.is_exclusion
+
+
+def _counts_on_client(run: RunState, client: int) -> bool:
+    """Return whether `run` would await `client`, or the drop guard would count its absence."""
+    return (
+        run.is_present(client)
+        or client in run.inventories
+        or client in run.recounts
+        or run.departures[client].reason in commands.GUARDED_REASONS
+    )

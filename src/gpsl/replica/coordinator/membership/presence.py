@@ -33,6 +33,8 @@ class Presence:
         self.offline_clients.discard(client)
         if client in self._run.leaving_clients:
             self._proposer.propose(RecordLeave(client, False))
+        if (suspended := self._proposer.proposed.suspended_run) and client in suspended.leaving_clients:
+            self._proposer.propose(RecordLeave(client, False, is_for_suspended_run=True))
         departure = self._run.departures.get(client)
         if departure and departure.implies_offline and not self._run.is_finished:
             self._proposer.propose(RecordPresence([client]))

@@ -9,6 +9,7 @@ So does one that cannot read a sample, until both have failed to.
 from collections.abc import Callable, Collection
 
 from gpsl.protocol import client_messages as wire
+from gpsl.protocol.process_ids import may_run_together
 from gpsl.replica.coordinator.membership.sessions import Sessions
 
 
@@ -50,12 +51,12 @@ class SessionArbiter:
             refused_at = self._get_time() - refusal_age_s
             self._conflict_ends[client] = refused_at + self._conflict_duration_s
             self._takeover_ends[client] = refused_at + self._get_timeout_s()
-        is_new_process = self.is_new_process(client, process_id)
-        if is_new_process and self._sessions.get_gateway(client) not in (None, gateway):
+        is_second_process = may_run_together(self._process_ids.get(client, process_id), process_id)
+        if is_second_process and self._sessions.get_gateway(client) not in (None, gateway):
             self.record_conflict(client)
             self._sessions.send_request(client, wire.Heartbeat())  # Its gateway closes a silent session.
         elif self._get_time() >= self._exclusion_ends.get((client, process_id), 0):
-            if is_new_process and self._get_time() < self._conflict_ends.pop(client, 0):
+            if is_second_process and self._get_time() < self._conflict_ends.pop(client, 0):
                 self._takeover_ends[client] = self._get_time() + self._get_timeout_s()
             self._process_ids[client] = process_id
             self._sessions.open_session(client, gateway)

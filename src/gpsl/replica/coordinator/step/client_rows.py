@@ -9,6 +9,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from gpsl.protocol.client_messages import PassChecksums
+from gpsl.replica.coordinator.step.position_search import PositionSearch
 from gpsl.replica.messages.gateway_messages import Assignment
 from gpsl.sampling.draws import SLOT_DTYPE, Array
 from gpsl.sampling.permutation import INDEX_DTYPE
@@ -26,6 +27,7 @@ class ClientRows:
         """`selection` is None if the row store supplies the rows."""
         self.assignments = _assign_rows(selection) if selection else {}
         """Each participant's rows, in client order."""
+        self._search = PositionSearch()
         self._requests = dict(self.assignments)
         """Each client's last revision."""
         self.missing_clients = set(self.assignments)
@@ -50,7 +52,12 @@ class ClientRows:
 
     def computes_sample(self, client: int, position: int) -> bool:
         """Unlike `uses_sample`, this holds for an own slot whose sample an earlier window has taken."""
-        return client in self.assignments and position in _decode_indices(self.assignments[client].positions)
+        return client in self.assignments and self._search.has_position(
+            self.assignments,
+            client,
+            position,
+            lambda: np.frombuffer(self.assignments[client].positions, INDEX_DTYPE),
+        )
 
     def add_rows(self, client: int, revision: int, checksums: PassChecksums = _NO_CHECKSUMS) -> bool:
         """Return whether the window was waiting for this forward reply."""

@@ -8,6 +8,7 @@ from gpsl.protocol.client_messages import UpcomingRows, WindowSpec, needs_pacing
 from gpsl.protocol.fixed_point import GradientFormat
 from gpsl.replica.coordinator.prefetch.stored_rows import StoredRows
 from gpsl.replica.coordinator.step.client_rows import ClientRows
+from gpsl.replica.coordinator.step.position_search import PositionSearch
 from gpsl.replica.coordinator.step.window_state import (
     WindowEvent,
     WindowState,
@@ -41,6 +42,7 @@ class Window:
         self.step_count = step_count
         self.gradient_format = replace(gradient_format, step_count=step_count)
         self.requested_at = requested_at
+        self._search = PositionSearch()
         self._state = WindowState.COLLECTING_ROWS
         self.phase_started_at = requested_at
         """When the rows or, after training, the weight gradients were requested."""
@@ -73,7 +75,10 @@ class Window:
         return self.selection.substituted_row_offsets.astype(INDEX_DTYPE).tobytes()
 
     def uses_sample(self, client: int, position: int) -> bool:
-        return bool(position in self.selection.positions[self.selection.clients == client])
+        selection = self.selection
+        return self._search.has_position(
+            selection, client, position, lambda: selection.positions[selection.clients == client]
+        )
 
     def needs_sample(self, client: int, position: int) -> bool:
         """Return whether the window cannot train while that sample is unreadable."""
