@@ -241,7 +241,7 @@ def keep_rows_of_departed_clients(monkeypatch):
 
 
 def keep_deleted_files(monkeypatch):
-    monkeypatch.setattr(blocks, "_delete_ranges", lambda *_: None)
+    monkeypatch.setattr(blocks, "_delete_ranges", lambda *_: {})
 
 
 def use_rows_of_earlier_weights(monkeypatch):
