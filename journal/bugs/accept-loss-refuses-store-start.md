@@ -4,8 +4,9 @@
 
 **Cause.** The command accepted only what the drop guard held, and the guard judges a client after its timeout.
 
-**Fix.** After 10 s of any wait for clients, the status and `run list` name the command that ends it. `accept-loss` then covers the awaited clients without a session, and those in a burst.
+**Fix.** After 10 s of any wait for clients, the status and `run list` name the command that ends it. `accept-loss` then covers the awaited clients without a session, and the unreadable samples of a burst.
 It spares a connected client that is only slow, and every sealed window. For those the status names `clients drop`, and for a final evaluation `run stop`.
+At first it omitted an unreadable sample that a client's former process may have, and the simulation's operator dropped the whole clinic for it.
 
-**Tests.** `test_accept_loss_ends_the_wait_for_a_burst`, and the simulation's `--remedies`, in which no timeout ends a wait.
+**Tests.** `test_accept_loss_ends_the_retries_of_unreadable_samples`, and the simulation's `--remedies`, in which no timeout ends a wait.
 **Cost.** A script that repeats `accept-loss` now drops an awaited clinic after 10 s, and not after its timeout.

@@ -113,15 +113,20 @@ def change_settings(
 
 @app.command("accept-loss")
 def accept_loss(bundle: OperatorBundleOption, timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S) -> None:
-    """Continue without the samples that the drop guard holds, on record. `gpsl status` lists them."""
+    """Continue without the samples that the run waits for, on record. `gpsl status` lists them."""
     from gpsl.protocol import operator_messages as api
 
     operator = load_operator(bundle, timeout_s)
     status = call_leader(operator, api.GetStatus(), api.ReplicaStatus)
-    if not (status.run and (leader := status.leader) and leader.guarded_loss):
-        raise GpslError("the drop guard holds nothing; `gpsl status` shows what delays the run")
-    call_leader(operator, api.AcceptLoss(leader.guarded_loss, run_id=status.run.run_id), api.Done)
-    print_lines("The run continues without:", *(f"  {line}" for line in describe_loss(leader.guarded_loss)))
+    if not (
+        status.run and (leader := status.leader) and (loss := leader.guarded_loss or leader.optional_loss)
+    ):
+        raise GpslError(
+            "the drop guard holds nothing, and no absent client has been awaited for long; "
+            "`gpsl status` shows what delays the run"
+        )
+    call_leader(operator, api.AcceptLoss(loss, run_id=status.run.run_id), api.Done)
+    print_lines("The run continues without:", *(f"  {line}" for line in describe_loss(loss)))
 
 
 @app.command("stop")

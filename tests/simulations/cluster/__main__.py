@@ -13,10 +13,13 @@ from pathlib import Path
 
 from tests.simulations.cluster import simulation
 from tests.simulations.cluster.prefetch import run_with_prefetch
+from tests.simulations.cluster.remedies import run_with_remedies
 from tests.simulations.consensus.__main__ import parse_seeds
 
 
-def run_seed(seed, has_prefetch, **options):
+def run_seed(seed, has_prefetch, has_remedies, **options):
+    if has_remedies:
+        return run_with_remedies(seed, **options)
     return (run_with_prefetch if has_prefetch else simulation.run_seed)(seed, **options)
 
 
@@ -42,6 +45,9 @@ def main():
     parser.add_argument(
         "--prefetch", action="store_true", help="freeze the client layers, and add store faults"
     )
+    parser.add_argument(
+        "--remedies", action="store_true", help="add hours, and let only an operator end waits"
+    )
     parser.add_argument("--processes", type=int, default=os.cpu_count())
     arguments = parser.parse_args()
     options = {
@@ -49,6 +55,7 @@ def main():
         "has_slow_loads": arguments.slow_loads,
         "has_trials": arguments.trials,
         "has_prefetch": arguments.prefetch,
+        "has_remedies": arguments.remedies,
     }
     if arguments.replay is not None:
         logging.basicConfig(level=logging.INFO, format="         %(message)s", stream=sys.stdout)

@@ -6,6 +6,7 @@ import pytest
 
 from gpsl.protocol import client_messages as wire
 from gpsl.protocol import operator_messages as api
+from gpsl.replica.coordinator.membership.session_arbiter import SessionArbiter
 from gpsl.settings import ClusterSettings, RunSettings
 from tests.simulations.cluster.prefetch import finish_client_layers
 from tests.simulations.cluster.row_store import build_store_scenario
@@ -115,8 +116,12 @@ def test_timeout_of_a_burst_continues_through_events_that_are_more_frequent(monk
     assert simulation.cluster.scheduler.now < 90
 
 
-def test_accept_loss_ends_the_wait_for_a_burst(monkeypatch):
-    report_bursts(monkeypatch)
+@pytest.mark.parametrize("cause", ["burst", "second process"])
+def test_accept_loss_ends_the_retries_of_unreadable_samples(monkeypatch, cause):
+    if cause == "burst":
+        report_bursts(monkeypatch)
+    else:
+        monkeypatch.setattr(SessionArbiter, "confirm_unreadable_samples", lambda *_: False)
     losses = []
 
     def accept_loss(simulation):

@@ -53,6 +53,7 @@ class _HeldReport:
     """How long consecutive reports have shown an outage. A gap counts as two retry intervals at most."""
     guarded_loss: GuardedLoss | None = None
     has_outlier: bool = False
+    awaits_other_process: bool = False
     awaits_evaluation: bool = False
 
 
@@ -125,8 +126,17 @@ class SampleReports:
         durations = sorted((self._suspended_outages_s | held_s).items())
         return [(c, window, time_s) for (c, window), time_s in durations if window >= self._run.window_count]
 
-    def get_outage_clients(self) -> list[int]:
-        return sorted({client for (client, _), held in self._held.items() if held.is_outage})
+    def get_retrying_clients(self) -> list[int]:
+        """Return those whose unreadable samples wait for a timeout, unless an operator accepts their loss."""
+        return sorted(
+            {c for (c, _), held in self._held.items() if held.is_outage or held.awaits_other_process}
+        )
+
+    def is_any_loss_accepted(self, client: int) -> bool:
+        """`gpsl run accept-loss` covers all unreadable samples of a held client until the epoch ends."""
+        return self._run.accepted_unreadable_counts.get(client, 0) >= self._run.max_sample_counts.get(
+            client, 1
+        )
 
     def allow_new_attempt(self, client: int) -> bool:
         """Two of its passes differ. A replaced sample needs a new attempt, but a defect must time out."""
@@ -177,7 +187,9 @@ class SampleReports:
             return
         run = self._run
         keys = [(window.spec.window, positions[row]) for row in event.rows]
-        is_confirmed = self._arbiter.confirm_unreadable_samples(client, keys)
+        is_confirmed = self.is_any_loss_accepted(client) or self._arbiter.confirm_unreadable_samples(
+            client, keys
+        )
         if not self.classify_burst(window, client, event, now):
             return
         if (seals := self._changes.seals).is_exposed(window.spec.window):
@@ -187,7 +199,7 @@ class SampleReports:
         if not is_confirmed:
             detail = f"a sample is unreadable ({event.detail}), but its other process may have it; retrying"
             self._report_problem(client, detail, is_outage=True)
-            self._hold_report(window, client, now)
+            self._hold_report(window, client, now).awaits_other_process = True
             return
         if run.is_evaluation_due(window.spec.completed_steps):
             held = _HeldReport(window, window.state, now, is_outage=False, awaits_evaluation=True)

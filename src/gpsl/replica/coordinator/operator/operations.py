@@ -298,6 +298,7 @@ def _accept_loss(request: api.AcceptLoss, operator: str, proposer: Proposer, run
         request_id = b"" if departing_clients else request.request_id  # Only the last entry may carry it.
         acceptance = commands.AcceptLoss(missing_sample_counts, unreadable_counts, request_id=request_id)
         proposer.propose(acceptance, operator=operator)
+    run_leader.membership.presence.offline_clients.update(absent_clients)  # A round awaits departed ones too.
     if departing_clients:
         sample_counts = inventory.get_sample_counts() if inventory else {}
         run_leader.membership.accept_absences(departing_clients, sample_counts, operator, request.request_id)

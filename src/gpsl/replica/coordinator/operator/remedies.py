@@ -25,10 +25,14 @@ def find_remedy(leader: RunLeader, awaited_clients: Set[int], waiting_s: float) 
         return NO_REMEDY
     if run.is_finished:
         return Remedy("`gpsl run stop` ends the wait")
-    absent_clients = [client for client in sorted(awaited_clients) if client not in leader.sessions]
-    outage_clients = [client for client in leader.reports.get_outage_clients() if client in leader.sessions]
-    if (absent_clients or outage_clients) and not run.sealed_windows:
-        return Remedy(
-            "`gpsl run accept-loss` ends the wait", GuardedLoss("", absent_clients, {}, outage_clients)
-        )
+    retrying_clients = leader.reports.get_retrying_clients()
+    unreadable_clients = [c for c in retrying_clients if not leader.reports.is_any_loss_accepted(c)]
+    absent_clients = [
+        c for c in sorted(awaited_clients) if not (c in leader.sessions or c in unreadable_clients)
+    ]
+    if (absent_clients or unreadable_clients) and not run.sealed_windows:
+        loss = GuardedLoss("", absent_clients, unreadable_clients=unreadable_clients)
+        return Remedy("`gpsl run accept-loss` ends the wait", loss)
+    if not (absent_clients or unreadable_clients) and awaited_clients <= set(retrying_clients):
+        return NO_REMEDY  # Their next retry ends it.
     return Remedy("`gpsl clients drop` ends the wait")
