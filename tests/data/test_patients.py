@@ -1,4 +1,6 @@
+import errno
 import random
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -6,9 +8,14 @@ import torch
 from torch.utils.data import ConcatDataset, Subset, TensorDataset
 
 from gpsl import split_dataset
+from gpsl.client.datasets.sample_keys import list_group_keys
+from gpsl.data import dicom_patients
 from gpsl.errors import ConfigurationError, TaskError
+from gpsl.model.split_rules import select_split_rules
 from gpsl.model.task import find_sample_ids
+from tests.data.test_dicom import PIXELS_12, encode_dicom
 from tests.data.test_image_dataset import load_dataset
+from tests.data.test_image_files import build_dicom
 
 
 def load_images(directory, rows, column="Patient ID", **options):
@@ -87,3 +94,100 @@ def test_missing_patient_column_and_contradicting_rows_name_the_cause(tmp_path):
         load_images(tmp_path, [("a", 1)], patient_column="case")
     with pytest.raises(ConfigurationError, match="line 3: 'a' is also on line 2, with another patient"):
         load_images(tmp_path, [("a", 1), ("a", 2)])
+
+
+@pytest.mark.parametrize(
+    "column",
+    ["Patient Number", "# patient_id", "Pat. No.", "Patient #", "Patienten-ID", "anon_subject_id", "PID"],
+)
+def test_other_names_of_the_patient_column_are_recognized(tmp_path, column):
+    assert load_dataset(tmp_path, f"{column},path,Edema\nP1,a,1", ["Edema"]).sample_groups == ["p1"]
+
+
+@pytest.mark.parametrize("column", ["Patient Name", "case_id", "Patient Age", "Patient Gender", "inpatient"])
+def test_ignored_column_is_named_if_it_may_identify_patients(tmp_path, caplog, column):
+    assert load_images(tmp_path, [("a", 1)], column).sample_groups is None
+    assert (f"{column!r} is ignored" in caplog.text) == (column in ("Patient Name", "case_id"))
+
+
+@pytest.mark.parametrize("cell", ["1.23457E+11", '"1,23457E+11"', "1E+12", "1.23E+08"])
+def test_rounded_id_is_refused_except_in_a_former_run(tmp_path, cell):
+    exact_rows = [("a", "1e+05"), ("b", "1.23456789012E+11"), ("c", "12e34")]
+    assert None not in load_images(tmp_path, exact_rows).sample_groups
+    with pytest.raises(ConfigurationError, match=r"line 5: .* a spreadsheet has rounded"):
+        load_images(tmp_path, [*exact_rows, ("d", cell)])
+    with select_split_rules(is_former=True):
+        assert None not in load_images(tmp_path, [*exact_rows, ("d", cell)]).sample_groups
+
+
+@pytest.mark.parametrize(
+    ("cell", "count"), [("ANONYMOUS", 120), ("XXX", 20), ("0", 120), ("999999", 120), ("Unbekannt", 120)]
+)
+def test_growth_does_not_move_the_images_of_a_placeholder(tmp_path, cell, count):
+    for row_count in (count, count + 10, 1000):
+        rows = [(f"{row:04}", cell if row < count else f"P{row // 2}") for row in range(row_count)]
+        groups = load_images(tmp_path, rows).sample_groups
+        assert [row for row, group in enumerate(groups) if group is None] == list(range(count))
+
+
+@pytest.mark.parametrize("patients", [[0] * 60 + [1] * 60 + [2] * 60, ["ab"] * 60 + [*"cdefghijk"] * 7])
+def test_patient_with_many_images_is_no_placeholder(tmp_path, patients):
+    assert None not in load_images(tmp_path, enumerate(patients)).sample_groups
+
+
+def write_dicom(path, patient, padding_bytes=0, **options):
+    dataset = build_dicom(PIXELS_12, bits=12, PatientID=patient)
+    dataset.add_new(0x00091001, "OB", bytes(padding_bytes))
+    path.write_bytes(encode_dicom(dataset, **options))
+
+
+def load_dicom_files(directory, patient_count=20):
+    (directory / "images").mkdir(exist_ok=True)
+    for patient in range(patient_count):
+        (directory / "images" / str(patient)).mkdir(exist_ok=True)
+        for visit in range(3):
+            write_dicom(directory / f"images/{patient}/{visit}", f"P{patient}")
+    return load_images(directory, [(f"images/{i // 3}/{i % 3}", 0) for i in range(3 * patient_count)], "site")
+
+
+def test_dicom_patient_stays_on_one_side(tmp_path):
+    training, validation = map(list_patients, split_dataset(load_dicom_files(tmp_path), 0.3))
+    assert training and validation and training.isdisjoint(validation)
+
+
+def test_patient_id_is_found_wherever_the_first_read_ends(tmp_path):
+    sizes = [*range(3400, 4100, 2), 100_000]
+    for size in sizes:
+        write_dicom(tmp_path / str(size), "A-long-patient-identifier-1", size)
+    assert set(dicom_patients.read_dicom_patients(tmp_path, list(map(str, sizes)))) == {
+        "a-long-patient-identifier-1"
+    }
+
+
+def test_unreadable_file_keeps_its_patient_and_an_error_of_the_host_is_raised(tmp_path, monkeypatch):
+    rows = [(name, 0) for name in "abcd"]
+    for name in "abc":
+        write_dicom(tmp_path / name, name)
+    assert load_images(tmp_path, rows, "site").sample_groups == [*"abc", None]
+    (tmp_path / "a").unlink()
+    (tmp_path / "b").write_bytes(b"corrupt")
+    write_dicom(tmp_path / "c", "corrected")
+    assert load_images(tmp_path, rows, "site").sample_groups == ["a", "b", "corrected", None]
+    write_dicom(tmp_path / "d", "d")
+    monkeypatch.setattr(dicom_patients, "_parse_file", Mock(side_effect=OSError(errno.EIO, "I/O error")))
+    with pytest.raises(OSError, match="I/O error"):
+        split_dataset(load_images(tmp_path, rows, "site"), 0.3)
+
+
+def test_dataset_whose_ids_are_filtered_keeps_their_patients(tmp_path):
+    dataset = load_dicom_files(tmp_path)
+    dataset.sample_ids, dataset.labels = dataset.sample_ids[10:], dataset.labels[10:]
+    assert set.isdisjoint(*map(list_patients, split_dataset(dataset, 0.3)))
+
+
+def test_former_run_keeps_its_split_and_its_evaluations_know_the_patients(tmp_path):
+    with select_split_rules(is_former=True):
+        _, validation = split_dataset(dataset := load_dicom_files(tmp_path), 0.3)
+    assert dataset.sample_groups is None
+    assert validation.indices == split_dataset(dataset, 0.3, groups=[None] * 60)[1].indices
+    assert len(set(list_group_keys(validation))) == len(list_patients(validation)) < len(validation)

@@ -14,6 +14,7 @@ from torch.utils.data import Dataset
 from gpsl.data.image_files import UnreadableImageError, is_large_file, load_image
 from gpsl.data.labels import read_labels
 from gpsl.data.labels_file import LabelsFile
+from gpsl.data.patients import ImagePatients
 from gpsl.data.pixel_cache import load_cached_pixels
 from gpsl.data.pixel_digests import report_pixels
 from gpsl.data.prefetch import Prefetcher
@@ -36,15 +37,13 @@ class ImageDataset(Dataset[tuple[torch.Tensor, torch.Tensor]]):
     labels: torch.Tensor
     """The labels of all samples, as int8 with shape (samples, classes)."""
 
-    sample_groups: list[str | None] | None
-    """Each image's patient, or None where it is unknown. None if the CSV file has no patient column."""
-
     reports_pixels = True
     """The client compares them, and takes `directory` as a part of each id."""
 
     _prefetchers: tuple[Prefetcher[NDArray[np.float32]], ...] = ()
     _labels_file: LabelsFile | None = None
     _reported_change_count = 0
+    _patients: ImagePatients | None = None
 
     def __init__(
         self,
@@ -79,8 +78,27 @@ class ImageDataset(Dataset[tuple[torch.Tensor, torch.Tensor]]):
             patient_column,
         )
         self._labels_file = LabelsFile(self.directory / labels_file, read_table)
-        self.sample_ids, self.labels, self.sample_groups = self._labels_file.table
+        self.sample_ids, self.labels, cells, column = self._labels_file.table
+        self._patients = ImagePatients(self.directory, self.sample_ids, cells, column)
         self.class_names = list(class_names)
+
+    @functools.cached_property
+    def sample_groups(self) -> list[str | None] | None:
+        """Return each image's patient, or None where it is unknown. The result is None without a source.
+
+        Without a patient column, the first use reads the header of each DICOM file.
+        """
+        return self._patients.list_groups() if self._patients else None
+
+    @property
+    def omits_patients(self) -> bool:
+        """Return whether `sample_groups` omits the patients, so that a run of 0.5.0 keeps its split."""
+        return bool(self._patients and self._patients.is_omitted)
+
+    def list_patients(self) -> list[str | None] | None:
+        """Return the patient of each of the present `sample_ids`, which a Task may have filtered."""
+        patient_by_path = self._patients.patient_by_path if self._patients else {}
+        return list(map(patient_by_path.get, self.sample_ids)) if patient_by_path else None
 
     @property
     def stores_samples(self) -> bool:

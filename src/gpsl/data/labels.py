@@ -25,7 +25,7 @@ from gpsl.data.findings import (
     fold_finding,
     parse_findings,
 )
-from gpsl.data.patients import find_patient_column, validate_patients
+from gpsl.data.patients import PatientColumn, find_patient_column
 from gpsl.errors import ConfigurationError
 from gpsl.model.metrics import MASKED_LABEL
 from gpsl.model.sample_groups import normalize_group
@@ -54,7 +54,8 @@ class LabelTable(NamedTuple):
     labels: torch.Tensor
     """int8, with one column for each class."""
     patients: list[str | None] | None
-    """None if the file has no patient column."""
+    """The normalized cells, with any placeholders. None if the file has no patient column."""
+    patient_column: PatientColumn
 
 
 class _Row(NamedTuple):
@@ -90,7 +91,8 @@ def read_labels(
     label_columns: list[Column] = [[findings_column]] if findings_column else [[name] for name in class_names]
     directory_prefix = posixpath.join(image_dir.absolute(), "")
     columns = [path_names, *label_columns]
-    patient_name = patient_column or find_patient_column(read_csv_header(csv_path, columns))
+    header = read_csv_header(csv_path, columns)
+    patient_name = patient_column or find_patient_column(header, class_names)
     row_by_path: dict[str, _Row] = {}
     line_by_undeclared_name: dict[str, int] = {}
     rows = read_csv_rows(csv_path, columns, is_image_path, [[patient_name]] if patient_name else [])
@@ -120,12 +122,10 @@ def read_labels(
     for name, has_positive in zip(class_names, (labels == 1).any(0), strict=True):
         if is_list and not has_positive:
             logger.warning("%s: no list of findings names %r, so it has no positive", csv_path, name)
-    patients = None
-    if patient_name:
-        patients = [row.patient for row in sorted_rows]
-        line_numbers = [row.line_number for row in sorted_rows]
-        patients = validate_patients(csv_path, patient_name, patients, line_numbers, bool(patient_column))
-    return LabelTable(paths, _fill_blanks(csv_path, labels, class_names, blank_label), patients)
+    patients = [row.patient for row in sorted_rows] if patient_name else None
+    line_numbers = [row.line_number for row in sorted_rows] if patient_name else []
+    column = PatientColumn(csv_path, header, patient_name, bool(patient_column), line_numbers)
+    return LabelTable(paths, _fill_blanks(csv_path, labels, class_names, blank_label), patients, column)
 
 
 def compute_masked_bce_loss(logits: torch.Tensor, labels: torch.Tensor) -> torch.Tensor:

@@ -1,39 +1,177 @@
-"""The column of a labels CSV that names each image's patient."""
+"""Finds each image's patient: in a column of the labels CSV, or else in its DICOM header."""
 
 import collections
+import functools
 import logging
+import re
+import statistics
 from collections.abc import Sequence
 from pathlib import Path
+from typing import NamedTuple
 
 from gpsl.data.csv_table import fold_column_name
+from gpsl.data.dicom_patients import read_dicom_patients
 from gpsl.errors import ConfigurationError
+from gpsl.model.sample_groups import Groups
+from gpsl.model.split_rules import has_former_split_rules
 
 logger = logging.getLogger(__name__)
 
 PATIENT_COLUMN = ("patient_id", "subject_id", "patient", "mrn")
+"""The preferred names. 0.5.0 knows no others."""
 MIN_PLACEHOLDER_IMAGES = 50
-"""A value on this many images, and on over half of a file's, is a placeholder such as `ANONYMOUS`."""
+"""A value on this many images, and on over half of a file's, is a placeholder."""
+MIN_PLACEHOLDER_RATIO = 10
+"""Between the images of a value that looks like no id, and those of the median patient."""
+
+_PERSON = "(patient|patienten|pat|pt|subject|subj|participant|person)"
+_IDENTIFIER = "(ids?|uid|uuid|identifier|number|nummer|num|no|nr|code|key|pseudonym|hash|mrn)"
+_PATIENT_COLUMN = re.compile(
+    rf"(anon(ymi[sz]ed|ymous)?|pseudo(nymi[sz]ed)?|deid|hashed|unique)?({_PERSON}{_IDENTIFIER}{{1,2}}|id{_PERSON}"
+    r"|patients?|subject|participant|pid|empi|mrn|(medicalrecord|nhs)(number|no))(anon|hash(ed)?)?"
+)
+_SIMILAR_COLUMN = re.compile(
+    r"patient|paciente|paziente|subject|participant|proband|pseudonym|mrn|^(case|record|hospital)(id|no|number)"
+)
+_ATTRIBUTE_COLUMN = re.compile(
+    r"age|sex|gender|birth|dob|position|orientation|weight|height|size|race|ethnic|[a-z]patient$"
+)
+_PLACEHOLDER = re.compile(
+    r"(anon|anonym|anonymous|anonymi[sz]ed|deidentified|redacted|removed|missing|unknown|unk|dummy|placeholder)"
+    r"(patient|id)?|tbd|noid|not(available|applicable|known)|x{3,}|"
+)
+_DUMMY_VALUE = re.compile(r"\D+|0|-1|9{3,}|12345\d*")
+_EXPONENT_NUMBER = re.compile(r"\d(?:[.,](\d+))?e\+(\d+)")
+_MIN_ROUNDED_EXPONENT = 11
+"""A spreadsheet abbreviates numbers from 12 digits. R writes smaller round numbers exactly, as `1e+05`."""
 
 
-def find_patient_column(header: Sequence[str]) -> str | None:
-    """Return the first name of `PATIENT_COLUMN` that `header` has."""
-    keys = set(map(fold_column_name, header))
-    return next((name for name in PATIENT_COLUMN if fold_column_name(name) in keys), None)
+class PatientColumn(NamedTuple):
+    csv_path: Path
+    header: list[str]
+    name: str | None
+    """None if the file has no such column."""
+    is_required: bool
+    """Whether an unknown patient is an error."""
+    line_numbers: list[int]
 
 
-def validate_patients(
-    csv_path: Path, column: str, patients: list[str | None], line_numbers: Sequence[int], is_required: bool
-) -> list[str | None]:
-    """Return `patients` with None for a placeholder. With `is_required`, an unknown patient is an error."""
+class ImagePatients:
+    """The patients of a labels file's images. Only the first use of `patient_by_path` may read an image."""
+
+    def __init__(
+        self, directory: Path, paths: list[str], cells: Groups | None, column: PatientColumn
+    ) -> None:
+        self._directory, self._paths, self._cells, self._column = directory, list(paths), cells, column
+        self._is_former = has_former_split_rules()
+        if cells is not None:
+            self._check_cells(cells)
+        has_former_column = column.is_required or column.name in PATIENT_COLUMN
+        self.is_omitted = self._is_former and not has_former_column
+        """Whether `list_groups` omits the patients, because 0.5.0 did not recognize them."""
+
+    def list_groups(self) -> Groups | None:
+        """Return the groups for a split, in the order of `paths`."""
+        if not self._is_former:
+            return list(self.patient_by_path.values()) or None
+        return None if self.is_omitted or self._cells is None else _remove_majority(self._cells)
+
+    @functools.cached_property
+    def patient_by_path(self) -> dict[str, str | None]:
+        """Return an empty dictionary if there is no patient column, and no DICOM file names a patient."""
+        patients = self._cells and _remove_placeholders(self._cells)
+        if not any(patients or ()):
+            dicom_patients = _remove_placeholders(read_dicom_patients(self._directory, self._paths))
+            if any(dicom_patients):
+                patients = dicom_patients
+                if count := patients.count(None):
+                    source = f"{self._directory}: DICOM's PatientID"
+                    logger.warning("%s", _describe_unknown(source, count, len(patients)))
+            elif patients is None:
+                self._report_similar_column()
+        return dict(zip(self._paths, patients, strict=True)) if patients else {}
+
+    def _check_cells(self, cells: Groups) -> None:
+        rounded = {cell for cell in set(cells) if cell and _is_rounded(cell)}
+        if lines := self._list_lines([cell in rounded for cell in cells]):
+            message = (
+                f"{self._name_cell(min(lines))} has {len(lines)} patient ids that a spreadsheet has "
+                f"rounded, such as {min(rounded).upper()}; export the original ids as text"
+            )
+            if not self._is_former:
+                raise ConfigurationError(message)
+            logger.warning("%s", message)
+        if self._column.is_required and (
+            lines := self._list_lines([x is None for x in _remove_majority(cells)])
+        ):
+            message = _describe_unknown(self._name_cell(min(lines)), len(lines), len(cells))
+            raise ConfigurationError(f"{message}; write each image's patient")
+        if lines := self._list_lines([patient is None for patient in _remove_placeholders(cells)]):
+            logger.warning("%s", _describe_unknown(self._name_cell(min(lines)), len(lines), len(cells)))
+
+    def _list_lines(self, mask: list[bool]) -> list[int]:
+        return [
+            line for line, is_selected in zip(self._column.line_numbers, mask, strict=True) if is_selected
+        ]
+
+    def _name_cell(self, line: int) -> str:
+        return f"{self._column.csv_path}, line {line}: the column {self._column.name!r}"
+
+    def _report_similar_column(self) -> None:
+        for name in self._column.header:
+            key = _remove_punctuation(name)
+            if _SIMILAR_COLUMN.search(key) and not _ATTRIBUTE_COLUMN.search(key):
+                logger.warning(
+                    "%s: the column %r is ignored; if it identifies patients, rename it to 'patient_id', or "
+                    "they can be in both training and validation",
+                    self._column.csv_path,
+                    name,
+                )
+
+
+def find_patient_column(header: Sequence[str], class_names: Sequence[str]) -> str | None:
+    """Return the first name of `PATIENT_COLUMN` that `header` has, or else its first name of another form."""
+    keys, class_keys = set(map(fold_column_name, header)), set(map(fold_column_name, class_names))
+    names = [name for name in PATIENT_COLUMN if fold_column_name(name) in keys]
+    names += [
+        name
+        for name in header
+        if _PATIENT_COLUMN.fullmatch(_remove_punctuation(name)) and fold_column_name(name) not in class_keys
+    ]
+    return next(iter(names), None)
+
+
+def _remove_punctuation(text: str) -> str:
+    return re.sub(r"\W", "", fold_column_name(text))
+
+
+def _is_rounded(cell: str) -> bool:
+    if not (match := _EXPONENT_NUMBER.fullmatch(cell)):
+        return False
+    decimal_count, exponent = len(match[1] or ""), float(match[2])
+    return decimal_count < exponent and (exponent >= _MIN_ROUNDED_EXPONENT or decimal_count > 1)
+
+
+def _remove_majority(patients: Groups) -> Groups:
     for patient, count in collections.Counter(patients).most_common(1):
         if count >= MIN_PLACEHOLDER_IMAGES and 2 * count > len(patients):
-            patients = [None if other == patient else other for other in patients]
-    if lines := [line for line, patient in zip(line_numbers, patients, strict=True) if patient is None]:
-        message = (
-            f"{csv_path}, line {min(lines)}: the column {column!r} is blank or a placeholder for "
-            f"{len(lines)} of {len(patients)} images, whose patients can be in both training and validation"
-        )
-        if is_required:
-            raise ConfigurationError(f"{message}; write each image's patient")
-        logger.warning("%s", message)
-    return patients
+            return [None if other == patient else other for other in patients]
+    return list(patients)
+
+
+def _remove_placeholders(patients: Groups) -> Groups:
+    """A placeholder's share of the file changes as the data grows, so its text decides wherever it can."""
+    counts = collections.Counter(filter(None, patients))
+    placeholders = {value for value in counts if _PLACEHOLDER.fullmatch(_remove_punctuation(value))}
+    dummies = set(filter(_DUMMY_VALUE.fullmatch, counts))
+    if len(counts) > 2 * len(dummies):  # Otherwise the patients are identified by such values, as by name.
+        min_count = max(MIN_PLACEHOLDER_IMAGES, MIN_PLACEHOLDER_RATIO * statistics.median(counts.values()))
+        placeholders |= {value for value in dummies if counts[value] >= min_count}
+    return [None if patient in placeholders else patient for patient in _remove_majority(patients)]
+
+
+def _describe_unknown(source: str, unknown_count: int, image_count: int) -> str:
+    return (
+        f"{source} is blank or a placeholder for {unknown_count} of {image_count} images, whose patients can "
+        "be in both training and validation"
+    )

@@ -1,0 +1,70 @@
+"""Reads the PatientID of DICOM files, once for each version of a file."""
+
+import contextlib
+import io
+import itertools
+import os
+from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from gpsl.data.image_files import PATH_ERROR_NUMBERS
+from gpsl.model.sample_groups import Groups, normalize_group
+
+THREAD_COUNT = 8
+"""They overlap the latency of the storage."""
+HEADER_BYTE_COUNTS = 2**12, 2**16, 2**22
+"""The lengths of the successive attempts. PatientID precedes all large elements of an ordinary file."""
+_PATIENT_ID_TAG = 0x00100020
+_OTHER_SUFFIXES = ".png", ".jpg", ".jpeg"
+_OTHER_SIGNATURES = b"\x89PNG", b"\xff\xd8"
+
+_cache: dict[str, tuple[tuple[int, int], str | None]] = {}
+"""For each path, the file's size and modification time, and its patient."""
+
+
+def read_dicom_patients(directory: Path, paths: Sequence[str]) -> Groups:
+    """Raise OSError for an error of the host. A file that is gone or corrupt keeps its last known patient."""
+
+    def read_chunk(chunk: Sequence[str]) -> Groups:
+        return [
+            None if path.lower().endswith(_OTHER_SUFFIXES) else _read_patient(os.path.join(directory, path))
+            for path in chunk
+        ]
+
+    size = len(paths) // THREAD_COUNT + 1
+    with ThreadPoolExecutor(THREAD_COUNT) as executor:
+        chunks = executor.map(
+            read_chunk, (paths[start : start + size] for start in range(0, len(paths), size))
+        )
+        return list(itertools.chain.from_iterable(chunks))
+
+
+def _read_patient(path: str) -> str | None:
+    cached_version, patient = _cache.get(path, (None, None))
+    try:
+        status = os.stat(path)
+        if (version := (status.st_size, status.st_mtime_ns)) != cached_version:
+            patient = _parse_file(path) or patient
+            _cache[path] = version, patient
+    except OSError as error:
+        if error.errno not in PATH_ERROR_NUMBERS:
+            raise
+    return patient
+
+
+def _parse_file(path: str) -> str | None:
+    from pydicom.filereader import read_partial
+
+    with open(path, "rb") as file:
+        header = b""
+        for byte_count in HEADER_BYTE_COUNTS:
+            header += file.read(byte_count - len(header))
+            if header.startswith(_OTHER_SIGNATURES) and header[128:132] != b"DICM":
+                break
+            with contextlib.suppress(Exception):  # pydicom raises many types for a truncated or corrupt file.
+                stream = io.BytesIO(header)
+                dataset = read_partial(stream, lambda tag, *_: tag > _PATIENT_ID_TAG, force=True)
+                if stream.tell() < len(header) - 16 or len(header) < byte_count:  # Not truncated
+                    return normalize_group(dataset.get("PatientID"))
+    return None
