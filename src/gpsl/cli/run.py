@@ -134,8 +134,19 @@ def stop_run(bundle: OperatorBundleOption, timeout_s: TimeoutOption = DEFAULT_TI
     """End the run. It cannot be resumed, but its committed states can be exported."""
     from gpsl.protocol import operator_messages as api
 
-    call_leader(load_operator(bundle, timeout_s), api.StopRun(), api.Done)
-    print_lines("The run has ended.")
+    operator, request = load_operator(bundle, timeout_s), api.StopRun()
+    run = call_leader(operator, api.GetStatus(), api.ReplicaStatus).run
+    if run and run.is_stopped:  # After an evaluation, the last training run may still be continuable.
+        runs = call_leader(operator, api.ListRuns(), api.RunList).runs
+        request.run_id = next(
+            (past.run_id.hex() for past in runs[::-1] if not past.settings.is_evaluation), None
+        )
+    call_leader(operator, request, api.Done)
+    print_lines(
+        f"Run {request.run_id} has ended."
+        if run and request.run_id not in (None, run.run_id)
+        else "The run has ended."
+    )
 
 
 @app.command("sign-task")

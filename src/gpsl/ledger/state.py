@@ -118,9 +118,11 @@ class ClusterState(msgspec.Struct):
                 index = [start.run_id for start in self.queued_runs].index(command.queued_run_id)
                 settings = command.update_settings(self.queued_runs[index].settings)
                 self.queued_runs[index] = msgspec.structs.replace(self.queued_runs[index], settings=settings)
-            case commands.RecordLeave() if command.is_for_suspended_run:
+            case commands.RecordLeave() | commands.ChangeSettings() if command.is_for_suspended_run:
                 assert self.suspended_run
                 return apply_run_command(self.suspended_run, command, payload)
+            case commands.StopRun() if command.is_for_suspended_run:
+                self.suspended_run = None
             case commands.ReopenRun():
                 return self._reopen_run(command)
             case commands.DeleteRun():

@@ -2,6 +2,7 @@
 
 from gpsl.ledger import commands
 from gpsl.protocol import client_messages as wire
+from gpsl.protocol import operator_messages as api
 from gpsl.replica.messages import trainer_messages as trainer
 from gpsl.schedule.memory import TensorSizes
 from gpsl.settings import RunSettings
@@ -9,7 +10,7 @@ from tests.replica.coordinator.test_operator_requests import Replica
 from tests.simulations.cluster.model import FINGERPRINT
 
 
-def test_leave_and_return_reach_the_suspended_run():
+def start_evaluation():
     replica = Replica()
     replica.start_run()
     replica.finish_run()
@@ -17,6 +18,11 @@ def test_leave_and_return_reach_the_suspended_run():
     replica.coordinator.leadership.end_run_leadership()
     replica.commit_commands(commands.StartRun(b"next", settings, bytes(32), None, suspends_training_run=True))
     replica.send_trainer_reply(trainer.Prepared(b"next", FINGERPRINT, TensorSizes(0, 4, 4, 8), True))
+    return replica
+
+
+def test_leave_and_return_reach_the_suspended_run():
+    replica = start_evaluation()
     membership = replica.coordinator.leadership.run_leader.membership
     membership.handle_leave(1, wire.Leave("announced"))
     replica.commit_proposals()
@@ -24,3 +30,20 @@ def test_leave_and_return_reach_the_suspended_run():
     membership.presence.handle_session_opened(1)
     replica.commit_proposals()
     assert not replica.state.suspended_run.leaving_clients
+
+
+def test_stop_ends_the_continuation_only_if_it_names_the_training_run():
+    replica = start_evaluation()
+    for _ in range(2):
+        assert replica.send_request(api.StopRun(run_id=b"next".hex())) == api.Done()
+    assert replica.state.suspended_run
+    assert replica.send_request(api.StopRun(run_id=b"first".hex())) == api.Done()
+    assert "was stopped" in replica.send_request(api.ContinueRun(b"id", 2, 9, run_id=b"first".hex())).detail
+
+
+def test_settings_reach_the_suspended_run_once_the_evaluation_has_ended():
+    replica = start_evaluation()
+    replica.send_request(api.StopRun())
+    assert replica.send_request(api.ChangeSettings({"departure_timeout_s": 900.0})) == api.Done()
+    runs = replica.state.run, replica.state.suspended_run
+    assert [run.settings.cluster.departure_timeout_s for run in runs] == [300, 900]

@@ -56,7 +56,7 @@ class RunLog:
     initial_clients: set[int]
     """The clients with a valid certificate when the run started."""
     entries: SpillList[Entry]
-    """The ledger entries while the run was current, and the revocations while it was suspended."""
+    """The ledger entries while the run was current, and those that applied to it while it was suspended."""
     successor: StartRun | commands.ReopenRun | None = None
 
     def iterate_commands(self) -> Iterator[LoggedCommand]:
@@ -209,6 +209,13 @@ def extract_run(
                     training_run.entries.append_item(entry, len(entry.payload))
             case commands.RestoreRevocations():
                 valid_clients.difference_update(command.revoked_clients)
+                valid_clients.update(client for client, _ in command.readmissions)
+            case commands.ChangeSettings() | commands.StopRun() | commands.RecordLeave() if (
+                command.is_for_suspended_run
+            ):
+                if training_run:
+                    training_run.entries.append_item(entry, len(entry.payload))
+                continue
             case commands.StartRun() | commands.ReopenRun():
                 if run:
                     run.client_names, run.successor = list(client_indices), command

@@ -576,7 +576,7 @@ class ClientProtocol:
 
         def run_job() -> Iterator[None]:
             try:
-                while self.announcement is announcement and is_current():
+                while self.announcement is announcement and self._is_within_hours and is_current():
                     started_at = self._environment.get_time()
                     try:
                         part = next(computation)

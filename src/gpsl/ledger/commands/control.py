@@ -117,6 +117,7 @@ class ContinueRun(RequestedCommand, frozen=True, tag="ContinueRun"):
 class ChangeSettings(RequestedCommand, frozen=True, tag="ChangeSettings"):
     values: dict[str, SettingValue]
     """By key of the `[cluster]` table."""
+    is_for_suspended_run: bool = False
 
     def __str__(self) -> str:
         return ", ".join(f"cluster.{key} = {value!r}" for key, value in self.values.items())
@@ -139,4 +140,5 @@ class SignPackage(RequestedCommand, frozen=True, tag="SignPackage"):
 
 
 class StopRun(BaseCommand, frozen=True, tag="StopRun"):
-    pass
+    is_for_suspended_run: bool = False
+    """Whether it ends the continuation of the training run that the current evaluation has suspended."""

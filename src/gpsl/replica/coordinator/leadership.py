@@ -44,6 +44,8 @@ class Leadership:
         self._copier = copier
         self._on_run_leader_ended = on_run_leader_ended
         self._read_retry_time: float | None = None
+        self._offline_clients: set[int] = set()
+        """Those that this leader has seen leave an abandoned run. Its successor does not await them."""
 
     @property
     def latest_state(self) -> ClusterState:
@@ -55,7 +57,7 @@ class Leadership:
         return self.proposer
 
     def end_term(self) -> None:
-        self.proposer = None
+        self.proposer, self._offline_clients = None, set()
         self.end_run_leadership()
 
     def begin_run_leadership(self, prepared: trainer.Prepared) -> bool:
@@ -65,6 +67,8 @@ class Leadership:
             self.run_leader = RunLeader(
                 self.proposer, prepared, self._environment, self._spans, self._store, self._copier
             )
+            self.run_leader.membership.presence.offline_clients |= self._offline_clients
+            self._offline_clients = set()
         return self.run_leader is not None
 
     def handle_tick(self) -> None:
@@ -89,6 +93,8 @@ class Leadership:
             self._handle_blob_error(leader, run, error)
         if proposer.proposed.run is not run:
             self.run_leader = None
+            if proposer.proposed.run.predecessor:
+                self._offline_clients = leader.membership.presence.offline_clients
             proposer.call_when_committed(lambda: self._end_abandoned_run(run.link_count))
             self._on_run_leader_ended()
 

@@ -204,7 +204,11 @@ class Membership:
         timeout_s = self._run.settings.cluster.departure_timeout_s
         self.timers.suspend_timers(now, self.presence.offline_clients, timeout_s)
         self.presence.expect_all_clients()
-        self.guarded_loss, self.guarded_clients = None, []
+        # The hold would continue in the next period, so the operator may end it now.
+        if any(
+            client in self._sessions or not self._run.is_present(client) for client in self.guarded_clients
+        ):
+            self.guarded_loss, self.guarded_clients = None, []
 
     def check_timeouts(
         self, now: float, awaited_clients: set[int] | None, owes_rows: Callable[[int], bool] | None = None

@@ -151,6 +151,10 @@ def _propose_commands(
             continuation = plan_continuation(state.suspended_run, request, _list_revoked_clients(state))
             proposer.propose(reopening, operator=operator)
             _propose_continuation(continuation, operator, proposer, None)  # `run_leader` is the evaluation's.
+        case api.StopRun() if (
+            request.run_id and state.suspended_run and _is_for_run(request, state.suspended_run)
+        ):
+            proposer.propose(commands.StopRun(is_for_suspended_run=True), operator=operator)
         case api.SignPackage() if find_queued_run(request, state):
             propose_signature(request, operator, proposer)
         case api.RunRequest() if not _is_for_run(request, state.run):
@@ -175,13 +179,9 @@ def _propose_commands(
                 raise build_discard_error(state.run, "another --epochs or --max-steps", alternative)
             _propose_continuation(continuation, operator, proposer, run_leader)
         case api.ChangeSettings() if state.run and not state.run.is_stopped:  # A finished run may continue.
-            values = check_cluster_changes({"cluster": request.values})
-            change = commands.ChangeSettings(values, request_id=request_id)
-            cluster = change.update_settings(state.run.settings).cluster
-            if values.keys() & {"training_hours", "time_zone"}:
-                check_hours(cluster.training_hours, cluster.time_zone)
-            if cluster != state.run.settings.cluster:
-                proposer.propose(change, operator=operator)
+            _propose_settings(request, state.run, operator, proposer)
+        case api.ChangeSettings() if state.suspended_run:  # Its evaluation has ended.
+            _propose_settings(request, state.suspended_run, operator, proposer)
         case api.SignPackage() if state.run:
             propose_signature(request, operator, proposer)
         case api.RegisterClients():
@@ -221,7 +221,7 @@ def _propose_commands(
             raise GpslError(f"replica {request.replica_id} has not loaded the Task; see `gpsl status`")
         case api.AcceptBuild():
             build = commands.RecordBuild(
-                run.step_count, request.replica_id, request.build, request_id=request_id
+                run.step_count, request.replica_id, request.build, True, request_id=request_id
             )
             proposer.propose(build, operator=operator)
         case api.PauseRun():
@@ -230,6 +230,16 @@ def _propose_commands(
             proposer.propose(commands.PauseRun(step, error, request_id=request_id), operator=operator)
         case api.ResumeRun():
             proposer.propose(commands.PauseRun(None, request_id=request_id), operator=operator)
+
+
+def _propose_settings(request: api.ChangeSettings, run: RunState, operator: str, proposer: Proposer) -> None:
+    values = check_cluster_changes({"cluster": request.values})
+    change = commands.ChangeSettings(values, run is not proposer.proposed.run, request_id=request.request_id)
+    cluster = change.update_settings(run.settings).cluster
+    if values.keys() & {"training_hours", "time_zone"}:
+        check_hours(cluster.training_hours, cluster.time_zone)
+    if cluster != run.settings.cluster:
+        proposer.propose(change, operator=operator)
 
 
 def _list_revoked_clients(state: ClusterState) -> list[int]:
