@@ -1,13 +1,16 @@
 """A worker withdraws its stored validation rows when one of their samples has changed."""
 
+import errno
+
 import pytest
 import torch
 from msgspec.structs import replace
 
 from gpsl.client.prefetch import recheck
+from gpsl.data import labels_file
 from gpsl.ledger.commands import VALIDATION_EPOCH, Allocation
 from gpsl.protocol import client_messages as wire
-from tests.cli.image_task import load_images, write_clinic
+from tests.cli.image_task import load_images, replace_labels, write_clinic
 from tests.client.test_recheck import list_changed_ranges, remove_time_limit  # noqa: F401
 from tests.client.test_row_uploads import SAMPLE_COUNT, ChangingSamples
 from tests.client.test_worker import (
@@ -30,7 +33,8 @@ def upload_validation_rows(worker, max_rows):
 
 
 @pytest.mark.parametrize(
-    ("name", "value"), [("errors", FileNotFoundError()), ("numbers", 777), ("scales", 2)]
+    ("name", "value"),
+    [("errors", FileNotFoundError()), ("errors", OSError(errno.EIO, "")), ("numbers", 777), ("scales", 2)],
 )
 def test_changed_validation_sample_withdraws_its_upload_also_after_a_restart(
     tmp_path, monkeypatch, name, value
@@ -47,6 +51,16 @@ def test_changed_validation_sample_withdraws_its_upload_also_after_a_restart(
     assert [list_changed_ranges(worker, allocation) for worker in workers] == [[(0, 5)]] * 2
     dataset.errors = dict.fromkeys(range(SAMPLE_COUNT), FileNotFoundError())
     assert list_changed_ranges(worker, allocation) == []  # It is an outage.
+
+
+def test_replaced_labels_file_withdraws_the_upload_of_a_running_client(tmp_path, monkeypatch):
+    monkeypatch.setattr(labels_file, "MIN_UPDATE_INTERVAL_S", 0.0)
+    rows = write_clinic(tmp_path, 12, 6, seed=0)
+    worker = start_validation_worker(tmp_path, lambda _: load_images(tmp_path, "labels.csv"))
+    allocation = upload_validation_rows(worker, max_rows=100)
+    assert list_changed_ranges(worker, allocation) == []
+    replace_labels(tmp_path, rows[1:])
+    assert list_changed_ranges(worker, allocation) == [(0, 5)]
 
 
 def test_renewed_key_withdraws_no_validation_rows(tmp_path):

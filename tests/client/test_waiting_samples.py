@@ -13,6 +13,7 @@ from gpsl.client.datasets import open_epochs
 from gpsl.client.passes import chunks
 from gpsl.client.prefetch import recheck
 from gpsl.data import labels_file
+from gpsl.ledger.commands import Allocation
 from gpsl.protocol import client_messages as wire
 from gpsl.protocol.stored_rows import WindowRecheck
 from tests.cli.image_task import load_images, replace_labels, write_images
@@ -174,3 +175,22 @@ def test_window_rechecks_keep_to_their_share_of_the_time(tmp_path, monkeypatch):
     assert list_changed_windows(worker, [0]) == []
     dataset.numbers[index] = 777
     assert list_changed_windows(worker, [0]) == []
+
+
+@pytest.mark.parametrize("removed_count", [0, 2])
+def test_client_serves_its_epoch_after_all_labels_have_changed(worker, tmp_path, label_rows, removed_count):
+    """An evaluation, a return and the next inventory each compare the dataset with its earlier state."""
+    inventory = worker.take_inventory(wire.InventoryRequest(1, 0, None, []))
+    allocation = Allocation(
+        0, inventory.sample_count, inventory.digest, content_probes=inventory.content_probes
+    )
+    previous = finish_job(worker.run_forward(create_work(allocation, range(12))))
+    removed_indices = worker._epochs.build_order(allocation)[:removed_count]
+    rows = [[name, 1 - a, 1 - b] for i, (name, a, b) in enumerate(label_rows) if i not in removed_indices]
+    replace_labels(tmp_path, rows)
+    assert not test_worker.run_validation(worker).error
+    worker.check_allocation(allocation)
+    worker.take_inventory(wire.InventoryRequest(2, 1, allocation, [10, 11]))
+    actual = finish_job(worker.run_forward(create_work(allocation, range(2, 12), window=1)))
+    expected = 1 - np.frombuffer(previous.labels, np.float32)[4:]
+    assert np.array_equal(np.frombuffer(actual.labels, np.float32), expected)

@@ -28,6 +28,7 @@ from tests.simulations.cluster.worker import HashWorker
 BUILD = commands.Build("1.0", "2.0", "x86_64", False, "cpu")
 SAMPLE_COUNTS = [24, 16, 12, 8]
 LARGE_INPUT_CLIENT = 2
+WITHDRAWN_INDICES = 3, 17
 OPERATIONS = "add_epoch", "change_code", "lower_input_ratio", "lower_rate", "drop_client", "renew_client"
 
 
@@ -78,6 +79,7 @@ class ScriptedOperator:
 
     def __init__(self, operations):
         self.task_digest = "0"
+        self._resumes_at = None
         self._operations = sorted(operations.items())
         self._handle_other_status = Simulation._handle_status
 
@@ -117,6 +119,13 @@ class ScriptedOperator:
     def renew_client(self):
         self._submit_request(api.RegisterClients([("1", 10**6)]))
 
+    def withdraw_samples(self):
+        """The run stays paused for one recheck interval."""
+        simulation = self._simulation
+        simulation.clients[0].unreadable_indices.update(WITHDRAWN_INDICES)
+        simulation.scenario.unreadable_samples.extend((0, index) for index in WITHDRAWN_INDICES)
+        self._resumes_at += 1.1 * simulation.scenario.departure_timeout
+
     def _continue_run(self, epochs, learning_rate_factor):
         request_id = b"0:%d" % self._simulation.history.run.continuation_count
         self._submit_request(api.ContinueRun(request_id, epochs, None, learning_rate_factor))
@@ -125,7 +134,13 @@ class ScriptedOperator:
         if not (status.leader and status.run and status.run.phase == "paused"):
             self._handle_other_status(self._simulation, status)
             return
-        getattr(self, self._operations.pop(0)[1])()
+        now = self._simulation.cluster.scheduler.now
+        if self._resumes_at is None:
+            self._resumes_at = now
+            getattr(self, self._operations.pop(0)[1])()
+        if now < self._resumes_at:
+            return
+        self._resumes_at = None
         self._submit_request(api.PauseRun(self._operations[0][0]) if self._operations else api.ResumeRun())
 
 
@@ -137,6 +152,7 @@ def run_with_operations(seed, operations, max_prefetch_bytes, is_tracing=False):
         sample_counts=SAMPLE_COUNTS,
         initial_client_count=len(SAMPLE_COUNTS),
         initial_state=None,
+        unreadable_samples=list(scenario.unreadable_samples),
         has_validation=True,
         fault_duration=60.0,
     )
@@ -164,10 +180,12 @@ def summarize_result(simulation):
     )
 
 
-def compare_operations_without_store(seed, is_tracing=False):
+def compare_operations_without_store(seed, is_tracing=False, has_withdrawal=False):
     random = Random(f"operations with a store {seed}")
     operations = dict(zip(random.sample(range(2, 38, 12), 3), random.sample(OPERATIONS, 3), strict=True))
     operations = {step + random.randrange(4): name for step, name in operations.items()}
+    if has_withdrawal:
+        operations[random.choice(list(operations)) + 6] = "withdraw_samples"
     expected, actual = (run_with_operations(seed, operations, size, is_tracing) for size in (0, 10**6))
     require(summarize_result(actual) == summarize_result(expected), f"the store changes {operations}")
     return actual

@@ -28,6 +28,11 @@ def test_random_operations_have_the_same_result_with_and_without_a_store(seed):
     compare_operations_without_store(seed)
 
 
+@pytest.mark.parametrize("seed", range(3))
+def test_withdrawal_among_random_operations_has_the_same_result_with_and_without_a_store(seed):
+    assert compare_operations_without_store(seed, has_withdrawal=True).coverage["entries: DropSamples"]
+
+
 def test_no_row_is_requested_before_its_limits_are_known(monkeypatch):
     upload_rows, limits = HashWorker.upload_rows, set()
 

@@ -15,10 +15,12 @@ from typing import Any, NamedTuple
 import numpy as np
 import torch
 
+from gpsl.client.datasets.sample_errors import find_host_error
 from gpsl.client.datasets.sample_loader import SampleLoader
 from gpsl.client.passes.inputs import hash_batch
 from gpsl.client.prefetch.chunk_checksums import hash_sample_versions
 from gpsl.client.state_file import StateFile, StateFileError
+from gpsl.errors import GpslError
 from gpsl.protocol.client_messages import ValidationRequest
 from gpsl.sampling.draws import Array
 
@@ -101,16 +103,26 @@ class UploadChecksums:
             return
         for index in range(self._next_chunks.get(upload_id, 0), len(upload.chunks)):
             assert loader
-            start, stop, omitted_rows, expected = upload.chunks[index]
-            if not (checksum := hash_sample_versions(loader.dataset, np.arange(start, stop), self._salt)):
-                rows = np.setdiff1d(np.arange(start, stop), omitted_rows).astype(np.int64)
-                checksum = self._hash_content(loader, omitted_rows, load_rows(rows) if len(rows) else None)
-            self._next_chunks[upload_id] = (index + (checksum == expected)) % len(upload.chunks)
-            yield checksum == expected
+            is_unchanged = self._is_unchanged(upload.chunks[index], loader, load_rows)
+            self._next_chunks[upload_id] = (index + is_unchanged) % len(upload.chunks)
+            yield is_unchanged
 
     def save_cursors(self) -> None:
         with contextlib.suppress(OSError):  # The next process then repeats some chunks.
             self._cursor_file.write_value(self._next_chunks)
+
+    def _is_unchanged(self, chunk: _UploadedChunk, loader: SampleLoader, load_rows: LoadRows) -> bool:
+        """An error of the host counts as a change, or every later recheck would end at this chunk."""
+        rows, omitted_rows = np.arange(chunk.start, chunk.stop), chunk.omitted_rows
+        try:
+            if not (checksum := hash_sample_versions(loader.dataset, rows, self._salt)):
+                rows = np.setdiff1d(rows, omitted_rows).astype(np.int64)
+                checksum = self._hash_content(loader, omitted_rows, load_rows(rows) if len(rows) else None)
+        except GpslError as error:
+            if find_host_error(error) is None:
+                raise
+            return False
+        return checksum == chunk.checksum
 
     def _hash_content(
         self, loader: SampleLoader, omitted_rows: list[int], loaded: LoadedRows | None
