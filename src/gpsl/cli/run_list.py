@@ -48,7 +48,7 @@ def list_runs(
     phases |= {current.run_id: current.phase} if current else {}
     rows = [
         _describe_run(run, phases.get(run.run_id.hex()))
-        for run in (*run_list.runs, *run_list.queued_runs)
+        for run in (*sorted(run_list.runs, key=lambda run: run.first_log_index), *run_list.queued_runs)
         if includes_deleted or not run.is_deleted
     ]
     problems = {current.run_id: _find_problem(current, status.leader)} if current else {}

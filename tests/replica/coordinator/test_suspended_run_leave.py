@@ -1,5 +1,8 @@
 """A leave and a return during an evaluation count for the continuation of the training run."""
 
+import json
+
+from gpsl.cli import run_list
 from gpsl.ledger import commands
 from gpsl.protocol import client_messages as wire
 from gpsl.protocol import operator_messages as api
@@ -47,3 +50,26 @@ def test_settings_reach_the_suspended_run_once_the_evaluation_has_ended():
     assert replica.send_request(api.ChangeSettings({"departure_timeout_s": 900.0})) == api.Done()
     runs = replica.state.run, replica.state.suspended_run
     assert [run.settings.cluster.departure_timeout_s for run in runs] == [300, 900]
+
+
+def test_evaluation_that_an_earlier_release_has_queued_keeps_the_run_continuable():
+    replica = Replica()
+    replica.start_run()
+    replica.finish_run()
+    replica.coordinator.leadership.end_run_leadership()
+    start = commands.StartRun(b"next", RunSettings(is_evaluation=True), bytes(32), None)
+    replica.commit_commands(commands.QueueRun(start))
+    for replica.now in (0, 10):
+        replica.coordinator._run_queue.handle_tick()
+        replica.commit_proposals()
+    assert (replica.state.run.run_id, replica.state.suspended_run.run_id) == (b"next", b"first")
+
+
+def test_list_has_a_continued_run_before_its_evaluation(monkeypatch, capsys):
+    replica = start_evaluation()
+    replica.send_request(api.StopRun())
+    replica.commit_commands(commands.ReopenRun(b"first", None))
+    monkeypatch.setattr(run_list, "load_operator", lambda *_: None)
+    monkeypatch.setattr(run_list, "call_leader", lambda _, request, __: replica.send_request(request))
+    run_list.list_runs(None, is_json=True)
+    assert [row["kind"] for row in json.loads(capsys.readouterr().out)] == ["training", "evaluation"]

@@ -6,6 +6,8 @@ exactly once.
 
 from collections.abc import Callable
 
+from msgspec.structs import replace
+
 from gpsl.replica.coordinator.leadership import Leadership
 from gpsl.replica.coordinator.task_preparation import TaskPreparation
 
@@ -28,7 +30,8 @@ class RunQueue:
         if self._start_time is None:
             self._start_time = self._get_time() + START_DELAY_S
         if proposer.proposed.queued_runs and self._get_time() >= self._start_time:
-            proposer.propose(proposer.proposed.queued_runs[0])
+            start = proposer.proposed.queued_runs[0]  # An entry of format 6 lacks the field.
+            proposer.propose(replace(start, suspends_training_run=start.settings.is_evaluation))
             self._leadership.end_run_leadership()
             self._start_time = None
 
