@@ -1,10 +1,14 @@
 """A client of a run with a row store is not needed again for what it has had the chance to send."""
 
+import dataclasses
+
 import pytest
 from msgspec.structs import replace
 
 from gpsl.ledger import commands
+from gpsl.protocol import operator_messages as api
 from tests.simulations.cluster import test_offline_clients
+from tests.simulations.cluster.simulation import Simulation
 from tests.simulations.cluster.test_frozen_runs import use_frozen_client_half  # noqa: F401
 from tests.simulations.cluster.test_liveness import disable_logging  # noqa: F401
 from tests.simulations.cluster.test_offline_clients import run_timetable, select_commands
@@ -58,3 +62,37 @@ def test_client_whose_inputs_are_just_below_the_limit_uploads_later_epochs(magni
     _, records = run_timetable([[(0, 120)], [(0, 1000)], [(0, 1000)]], prepare_clients, epochs=3)
     assert len(select_commands(records, commands.ReduceLimitMargin)) == entry_count
     assert not select_commands(records, commands.AcceptInputs)
+
+
+@pytest.mark.parametrize("event", ["failover", "pause"])
+def test_continuation_keeps_the_reports_of_earlier_shifts(monkeypatch, event):
+    def schedule_events(simulation):
+        schedule, submit_request = simulation.cluster.scheduler.schedule, simulation.operator.submit_request
+        schedule(
+            45,
+            setattr,
+            simulation,
+            "scenario",
+            dataclasses.replace(simulation.scenario, continuation_count=1),
+        )
+        for time in range(92, 400, 40):
+            for client in simulation.clients:  # A silent session would last into the next shifts.
+                schedule(time - 3, client.kill, True)
+            if event == "pause":
+                schedule(time, submit_request, api.PauseRun(None))
+            else:
+                schedule(time, lambda: simulation.cluster.get_leader().crash_and_restart())
+
+    are_runs_finished = Simulation._are_runs_finished
+    monkeypatch.setattr(
+        Simulation,
+        "_are_runs_finished",
+        lambda self: self.scenario.continuation_count and are_runs_finished(self),
+    )
+    shifts = [[(0, 40), *((60 + 40 * n, 90 + 40 * n) for n in range(index, 9, 3))] for index in range(3)]
+    monkeypatch.setattr(
+        Simulation, "_is_result_delivered", lambda _: True
+    )  # The clients are offline by then.
+    _, records = run_timetable(shifts, schedule_events)
+    assert next(r.time for r in records if isinstance(r.command, commands.ReopenEpoch)) < 170
+    assert len(select_commands(records, commands.RecordRecount)) == 3

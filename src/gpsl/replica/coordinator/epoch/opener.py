@@ -19,6 +19,7 @@ from gpsl.replica.coordinator.epoch.inventory_requests import InventoryRequests
 from gpsl.replica.coordinator.epoch.publisher import WeightsPublisher
 from gpsl.replica.coordinator.epoch.recorded_round import RecordedRound
 from gpsl.replica.coordinator.epoch.recorder import InventoryRecorder
+from gpsl.replica.coordinator.epoch.recount import Recount
 from gpsl.replica.coordinator.membership.departures import Membership
 from gpsl.replica.coordinator.membership.drop_guard import GuardedLoss, check_opening
 from gpsl.replica.coordinator.membership.session_arbiter import SessionArbiter
@@ -115,7 +116,9 @@ class EpochOpener:
         candidates, now = self._membership.get_candidates(), self._environment.get_time()
         offline_clients = self._membership.presence.offline_clients
         arguments = next(self._proposer.ids), run, tail, candidates, self._sessions, now, offline_clients
-        if not run.records_inventories:
+        if run.is_epoch_provisional and run.settings.training.max_prefetch_bytes:
+            self.inventory = Recount(self._proposer, *arguments, self.requests)
+        elif not run.records_inventories:
             self.inventory = InventoryRound(*arguments, self.requests)
         else:
             self.inventory = RecordedRound(self.recorder, *arguments)
@@ -157,6 +160,8 @@ class EpochOpener:
         if isinstance(inventory, RecordedRound):
             for client in sorted(inventory.missing_clients & run.inventories.keys()):
                 inventory.adopt_inventory(client)
+        elif isinstance(inventory, Recount):
+            inventory.adopt_recorded_answers()
         if inventory is None or inventory.get_awaited_clients() or self._confirm_answers(inventory):
             return
         layout = run.initialization.layout if run.initialization else inventory.get_majority_layout()
