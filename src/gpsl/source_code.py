@@ -2,10 +2,12 @@
 
 import contextlib
 import functools
+import hashlib
 import importlib.util
 import io
 import tokenize
 from collections.abc import Mapping
+from pathlib import Path
 
 CODE_MISMATCH = "its Task code differs from the run's"
 SERVER_VALUE_CHANGE = "which the Task's builders, loss or metrics read"
@@ -62,3 +64,12 @@ def remove_comment_tokens(source: bytes) -> bytes:
     except (tokenize.TokenError, SyntaxError):
         return source
     return "\n".join(line for line in lines if line != "\0").encode("latin-1")
+
+
+def hash_file(path: Path) -> bytes:
+    """Return no bytes unless `path` is a readable, regular file."""
+    with contextlib.suppress(OSError):
+        if path.is_file():
+            with path.open("rb") as file:
+                return hashlib.file_digest(file, "sha256").digest()
+    return b""

@@ -20,7 +20,7 @@ import torch
 
 from gpsl.model.object_kinds import is_installed_path
 from gpsl.model.task_code import SourceFile, is_task_file
-from gpsl.source_code import UNCOMPARED_DIGEST
+from gpsl.source_code import UNCOMPARED_DIGEST, hash_file
 
 _SOURCE_READERS = "importlib._bootstrap", "zipimport", "linecache", "tokenize", "gpsl.model.task_"
 """These modules read `.py` files to import or to display them."""
@@ -144,15 +144,6 @@ def _compute_digest(path: Path, is_written: bool, directory: Path) -> bytes:
             marker_path.write_bytes(digest)
         is_written = is_written or marker_path.read_bytes() == digest
     return UNCOMPARED_DIGEST if is_written else digest
-
-
-def hash_file(path: Path) -> bytes:
-    """Return no bytes unless `path` is a readable, regular file."""
-    with contextlib.suppress(OSError):
-        if path.is_file():
-            with path.open("rb") as file:
-                return hashlib.file_digest(file, "sha256").digest()
-    return b""
 
 
 def _list_own_directories(source_files: Iterable[SourceFile]) -> dict[Path, Path]:

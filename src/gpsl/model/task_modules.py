@@ -17,9 +17,9 @@ from types import CodeType, FrameType, ModuleType
 
 from gpsl.errors import TaskRuleError
 from gpsl.model.task_code import SourceFile, TaskCode, is_task_file, read_task_code
-from gpsl.model.task_data import DataFile, FileAccesses, describe_data_files, hash_file
+from gpsl.model.task_data import DataFile, FileAccesses, describe_data_files
 from gpsl.settings import split_task_name
-from gpsl.source_code import UNCOMPARED_DIGEST
+from gpsl.source_code import UNCOMPARED_DIGEST, hash_file
 
 _get_library_code = SourceFileLoader.get_code
 

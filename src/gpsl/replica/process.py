@@ -57,6 +57,7 @@ from gpsl.replica.messages.trainer_messages import (
     TrainerRequest,
     TrainingPassEnded,
 )
+from gpsl.source_code import hash_file
 from gpsl.storage.blobs import BLOB_DIRECTORY, read_blob
 from gpsl.storage.files import create_directory, lock_directory
 from gpsl.storage.sparse_files import DiskFiles, count_max_dirty_bytes
@@ -201,6 +202,9 @@ class _ReplicaProcess:
 
     def read_task_file(self, path: str) -> bytes:
         return Path(path).read_bytes()
+
+    def hash_task_file(self, path: str) -> bytes:
+        return hash_file(Path(path))
 
     def read_entries(self, first_index: int, last_index: int | None) -> Iterator[Entry]:
         return read_entries(self._files.consensus_directory, first_index, last_index)

@@ -53,6 +53,18 @@ def test_file_without_other_code_is_accepted(operator_request, content):
     assert build_paused_replica(content).send_request(operator_request) == api.Done()
 
 
+@pytest.mark.parametrize("operator_request", REQUESTS)
+@pytest.mark.parametrize(("digest", "is_refused"), [(b"old", False), (b"", False), (b"new", True)])
+def test_changed_data_file_is_refused_by_name(operator_request, digest, is_refused):
+    replica = build_paused_replica(SOURCE)
+    prepared = replica.coordinator.task.prepared
+    prepared.data_digests = {"labels.json": b"old".hex()}
+    prepared.data_paths = {"log": "/log", "labels.json": "/labels.json"}
+    replica.coordinator._environment.hash_task_file = {"/labels.json": digest}.__getitem__
+    reply = replica.send_request(operator_request)
+    assert "/labels.json has changed" in reply.detail if is_refused else reply == api.Done()
+
+
 @pytest.mark.parametrize("operator_request", [api.PauseRun(), api.PauseRun(0), api.StopRun()])
 def test_changed_code_does_not_prevent_a_pause_or_a_stop(operator_request):
     assert build_paused_replica(EDITED_SOURCE).send_request(operator_request) == api.Done()

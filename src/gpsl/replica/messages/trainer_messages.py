@@ -158,6 +158,8 @@ class Prepared(Message):
     """See `Build`."""
     client_data_files: dict[str, bytes] = msgspec.field(default_factory=dict)
     """See `Announcement.data_files`."""
+    data_paths: dict[str, str] = msgspec.field(default_factory=dict)
+    """The path of each file in `data_digests`."""
 
     def get_tensor_sizes(self, layout: Layout) -> TensorSizes:
         return msgspec.structs.replace(

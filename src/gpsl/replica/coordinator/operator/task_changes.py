@@ -1,5 +1,8 @@
 """Refuses a command that would train the loaded Task although its files have changed since."""
 
+import contextlib
+from collections.abc import Iterator
+
 from gpsl.errors import GpslError
 from gpsl.ledger.commands import Build
 from gpsl.ledger.run_state import RunState
@@ -16,20 +19,27 @@ def check_task_files(
     build: Build | None,
     environment: Environment,
 ) -> None:
-    """Raise `GpslError` if `request` selects the code of `prepared`, and a file now has other code."""
+    """Raise `GpslError` if `request` selects the code of `prepared`, and a file has changed since."""
     if not (build and _selects_loaded_code(request, run, build)):
         return
+    for path in _iterate_changed_files(prepared, environment):
+        raise GpslError(
+            f"{path} has changed since the leader imported the Task, so the run would train the old "
+            "code. To train the new code, restart every replica and client, and run `gpsl replicas "
+            "accept-build --replica N`; to keep the old code, restore the file"
+        )
+
+
+def _iterate_changed_files(prepared: Prepared, environment: Environment) -> Iterator[str]:
+    """Skip an unreadable file. The loaded Task needs none, and an outage is no edit."""
     for path, loaded_source in prepared.task_sources.items():
-        try:
-            source = environment.read_task_file(path)
-        except OSError:  # The loaded code needs no file, and an outage is no edit.
-            continue
-        if not has_same_code(source, loaded_source):
-            raise GpslError(
-                f"{path} has changed since the leader imported the Task, so the run would train the old "
-                "code. To train the new code, restart every replica and client, and run `gpsl replicas "
-                "accept-build --replica N`; to keep the old code, restore the file"
-            )
+        with contextlib.suppress(OSError):
+            if not has_same_code(environment.read_task_file(path), loaded_source):
+                yield path
+    for name, path in prepared.data_paths.items():
+        digest = prepared.data_digests.get(name)  # A file that the Task writes has none.
+        if digest and environment.hash_task_file(path).hex() not in ("", digest):
+            yield path
 
 
 def _selects_loaded_code(request: api.OperatorRequest, run: RunState, build: Build) -> bool:
