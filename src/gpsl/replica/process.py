@@ -1,7 +1,8 @@
 """A replica's main process: runs the `Coordinator`, and starts the consensus, trainer and gateway processes.
 
-If any of them exits, the whole replica does. If the trainer or a gateway hangs, all of these workers are
-replaced. The consensus process then keeps running, since its restart would need the peers for recovery.
+If the trainer or a gateway hangs, or the trainer exits while it has a Task, all these workers are replaced.
+The consensus process then keeps running, since its restart would need the peers for recovery. After any other
+exit of a child, the whole replica exits.
 A trainer process imports one Task once, so each further `Prepare` replaces it.
 """
 
@@ -55,6 +56,7 @@ from gpsl.replica.messages.trainer_messages import (
     TrainerConfig,
     TrainerReply,
     TrainerRequest,
+    TrainerStarted,
     TrainingPassEnded,
 )
 from gpsl.source_code import hash_file
@@ -135,7 +137,7 @@ class _ReplicaProcess:
         )
         self._address = self.bundle_replicas.addresses[int(self._bundle.identity.name)]
         self._gateways: list[Connection] = []
-        self._is_trainer_used = False
+        self._is_trainer_used = self._has_trainer_started = False
         self._trainer_exit_deadline: float | None = None
         """Set from the closing of a used trainer's connection until its successor's is open."""
         self._held_requests: list[TrainerRequest] = []
@@ -263,10 +265,24 @@ class _ReplicaProcess:
             TrainerReply,
             self._handle_trainer_reply,
         )
+        self._has_trainer_started, self._trainer.on_close = False, self._handle_trainer_close
+
+    def _handle_trainer_close(self, _: Exception | None) -> None:
+        """A Task can end its process, and would end each restarted replica too."""
+        if not (self._has_trainer_started and self._is_trainer_used):
+            self._end(self._children["trainer"][0])
+
+    def _report_trainer_exit(self) -> None:
+        """A trainer's own children may keep its socket open, so this polls the process."""
+        if self._has_trainer_started and self._is_trainer_used and self._trainer_exit_deadline is None:
+            exit_code = self._children["trainer"][0].process.poll()
+            if exit_code is not None and not self._ended.done():
+                self._coordinator.handle_trainer_exit(exit_code)
 
     def _handle_trainer_reply(self, reply: TrainerReply) -> None:
         if isinstance(reply, TrainingPassEnded):
             del self._ending_training_passes[reply.training_pass]
+        self._has_trainer_started |= isinstance(reply, TrainerStarted)
         self._coordinator.handle_trainer_reply(reply)
 
     async def _replace_exited_trainer(self, exit_deadline: float) -> None:
@@ -385,6 +401,7 @@ class _ReplicaProcess:
         while not self._ended.done():
             await asyncio.wait([self._ended], timeout=TICK_INTERVAL_S)
             self._retry_chain_writes()
+            self._report_trainer_exit()
             coordinator.handle_tick()
             if coordinator.health.needs_worker_restart:
                 await self._restart_workers()

@@ -20,6 +20,7 @@ from gpsl.protocol.signed_revocations import MAX_SIGNED_REVOCATIONS
 from gpsl.replica.coordinator.environment import Environment, broadcast_command
 from gpsl.replica.coordinator.health.processes import HealthMonitor
 from gpsl.replica.coordinator.health.reachability import ReachabilityMonitor
+from gpsl.replica.coordinator.health.trainer_exits import TrainerExits, fail_current_work
 from gpsl.replica.coordinator.leadership import Leadership
 from gpsl.replica.coordinator.membership.certificates import CertificateTracker
 from gpsl.replica.coordinator.membership.client_hours import ClientHours
@@ -95,6 +96,7 @@ class Coordinator:
         self._run_queue = RunQueue(self.leadership, self.task, environment.get_time)
         self._last_device_error: tuple[bytes, int] | None = None
         """The run id and the committed step count at the trainer's last device error."""
+        self._trainer_exits = TrainerExits()
         self.certificates = certificates or CertificateTracker()
         self._report_health()
         term_id = state.applied_term, state.applied_term_nonce
@@ -122,6 +124,7 @@ class Coordinator:
             self.task.handle_trainer_started(reply)
         elif isinstance(reply, trainer.Prepared):
             self.task.handle_prepared(reply)
+            self._trainer_exits.handle_prepared()
             self.store.reserve_space(reply.sizes)
             self._report_health()
         elif isinstance(reply, trainer.TrainerFailed):
@@ -132,6 +135,19 @@ class Coordinator:
             self.spans.handle_training_pass_ended(reply.training_pass)
         else:
             self.leadership.call_run_leader(lambda leader: handle_trainer_reply(leader, reply))
+
+    def handle_trainer_exit(self, exit_code: int) -> None:
+        """The trainer has exited after a `Prepare`. Further calls before its replacement have no effect."""
+        if self.health.has_device_error or (run := self.state.run) is None:
+            return
+        detail, is_loading = f"the trainer process exited with code {exit_code}", self.task.prepared is None
+        self.health.handle_trainer_loss(detail)
+        if (is_loading or self.leadership.run_leader) and self._trainer_exits.record_exit(run, is_loading):
+            if is_loading:
+                self.task.handle_fatal_load(f"{detail} whenever it loaded the Task; see the replica's log")
+            else:
+                error = f"{detail} repeatedly at this step; see the log of replica {self.replica_id}"
+                self.leadership.call_run_leader(lambda leader: fail_current_work(leader, error))
 
     def handle_gateway_events(self, gateway: int, events: list[local.GatewayEvent]) -> None:
         self.health.gateways[gateway].message_count += 1

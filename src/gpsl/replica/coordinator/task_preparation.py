@@ -52,6 +52,8 @@ class TaskPreparation:
         """Why this replica's disk does not take the package's files. It lasts through the retries."""
         self._trainer_build: commands.Build | None = None
         self._handover_deadline: float | None = None
+        self._ends_trainer = False
+        """Whether `prepare_error` is the exit of the trainer, whose successor must not load the Task."""
         self._retry_time: float | None = None
         """When to repeat a `Prepare` request whose Task package was unreadable."""
 
@@ -59,6 +61,7 @@ class TaskPreparation:
         """Discard the loaded Task, and return the request that the caller must send to the trainer."""
         self.run_id, self.prepared, self.prepare_error = run.run_id, None, ""
         self._settings, self._retry_time = run.settings, None
+        self._ends_trainer = False
         return trainer.Prepare(run.run_id, run.settings)
 
     def invalidate_preparation(self) -> None:
@@ -96,8 +99,13 @@ class TaskPreparation:
         if reply.run_id == self.run_id:
             self._retry_time = self._environment.get_time() + PACKAGE_RETRY_INTERVAL_S
 
+    def handle_fatal_load(self, detail: str) -> None:
+        self.handle_prepare_error(detail)
+        self._ends_trainer = True
+
     def handle_trainer_restart(self) -> None:
-        self.run_id = self.prepared = None
+        if not self._ends_trainer:
+            self.run_id = self.prepared = None
 
     def handle_tick(self) -> None:
         if self._retry_time is not None and self._environment.get_time() >= self._retry_time:

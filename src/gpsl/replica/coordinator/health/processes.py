@@ -76,8 +76,11 @@ class HealthMonitor:
     def handle_device_error(self, detail: str) -> None:
         """Record that the trainer's device has failed. Only a new process gets a new CUDA context."""
         if not self._device_problem:
-            self._device_problem = f"the trainer's device failed: {detail}"
-            self._device_failed_at = self._environment.get_time()
+            self.handle_trainer_loss(f"the trainer's device failed: {detail}")
+
+    def handle_trainer_loss(self, problem: str) -> None:
+        """Hand the leadership over, and then replace the workers."""
+        self._device_problem, self._device_failed_at = problem, self._environment.get_time()
 
     def handle_worker_restart(self) -> None:
         if self.trainer_busy_s > self._get_deadline_s():
