@@ -20,7 +20,7 @@ import msgspec
 import numpy as np
 import torch
 
-from gpsl.model.checks.read_values import iterate_code_objects
+from gpsl.model.checks.access_paths import iterate_code_objects
 from gpsl.model.object_kinds import UNSEARCHED_PACKAGES, is_installed_module, is_module_namespace
 from gpsl.model.randomness import derive_seed
 from gpsl.model.seed_recovery import has_explicit_seed

@@ -15,7 +15,7 @@ from torch.utils._pytree import tree_leaves, tree_map_only
 from gpsl.client.passes.client_model import build_mutation_error
 from gpsl.client.passes.row_selection import is_string_batch
 from gpsl.errors import TaskError
-from gpsl.model.checks.read_values import list_instructions
+from gpsl.model.checks.access_paths import list_instructions
 from gpsl.model.gradients import compute_gradient
 from gpsl.model.object_kinds import is_helper_class, is_installed_module, is_searched_module
 from gpsl.model.private_generators import iterate_code_names

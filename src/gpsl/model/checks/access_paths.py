@@ -66,6 +66,19 @@ def has_assignment(code: types.CodeType) -> bool:
     return bool(assignments) and not code.co_name.startswith("__")
 
 
+def iterate_code_objects(code: object) -> Iterator[types.CodeType]:
+    """Yield `code` and the code objects of its nested functions, or nothing if it is no code object."""
+    if isinstance(code, types.CodeType):
+        yield code
+        for constant in code.co_consts:
+            yield from iterate_code_objects(constant)
+
+
+def list_instructions(code: types.CodeType) -> list[dis.Instruction]:
+    """Include those of nested functions."""
+    return [item for nested in iterate_code_objects(code) for item in dis.get_instructions(nested)]
+
+
 def _iterate_access_paths(code: types.CodeType) -> Iterator[AccessPath]:
     instructions, index = _list_instructions(code), 0
     while index < len(instructions):

@@ -132,11 +132,11 @@ def _list_input_members(value: object, members: Set[str]) -> list[str]:
     return [
         name
         for name in sorted(members - _OUTPUT_MEMBERS)
-        if not _is_procedure(getattr(type(value), name, None))
+        if not is_procedure(getattr(type(value), name, None))
     ]
 
 
-def _is_procedure(method: object) -> bool:
+def is_procedure(method: object) -> bool:
     return isinstance(method, types.FunctionType) and _returns_only_none(method.__code__)
 
 

@@ -14,9 +14,8 @@ import types
 from collections.abc import Iterable, Iterator, Set
 from typing import Any
 
-from gpsl.model.checks.access_paths import list_access_paths
+from gpsl.model.checks.access_paths import iterate_code_objects, list_access_paths
 from gpsl.model.checks.hidden_state import ARGUMENT, PASSED_NAMES, USED_NAMES, Queries, parse_functions
-from gpsl.model.checks.read_values import iterate_code_objects
 from gpsl.model.object_kinds import is_module_namespace, is_user_module, list_slot_names
 
 _CONSTRUCTOR_NAMES = ("__init__", "__post_init__", "build_client_model", "build_server_model")

@@ -1,143 +1,270 @@
-"""Watches the flags, numbers and small tensors that the `forward` of some modules can read.
+"""Watches the content of the values that the client half's code can read.
 
 The trainer never runs the client-side layers, and the clients receive only their `state_dict`. So a change
 that the trainer's code makes to any other value that those layers read would not take effect.
+
+The server half may share a helper or a hook with the client half, so that code can run in the trainer too.
+Its counters, logs and caches are therefore not watched. The clients check that they affect no output.
 """
 
-import dis
+import contextlib
 import enum
 import functools
 import inspect
 import types
-from collections.abc import Iterable, Iterator, Mapping
+from collections import deque
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from typing import Any, Self
 
 import numpy as np
 import torch
 from torch import nn
 
-from gpsl.model.object_kinds import MAX_SEARCHED_ITEMS, is_helper_class, is_searched_module
+from gpsl.model.checks.code_search import (
+    HOOK_NAMES,
+    CodeSearch,
+    SearchedNamespace,
+    list_items,
+    list_used_names,
+)
+from gpsl.model.checks.hidden_state import is_procedure
+from gpsl.model.checks.name_uses import Use
+from gpsl.model.object_kinds import MAX_SEARCHED_ITEMS, is_process_local
+from gpsl.protocol.checksum import compute_checksum, split_bytes
 
+COMPARED_BYTES_PER_CALL = 2**24
+"""A value of n times this size is read at every n-th comparison, or when its length or version changes."""
+_BYTES_PER_ITEM = COMPARED_BYTES_PER_CALL // MAX_SEARCHED_ITEMS
+_MAX_DEPTH = 8
 _SCALAR_TYPES = (bool, int, float, str, types.NoneType, np.generic, enum.Enum, torch.dtype)
-_HOOK_NAMES = ("_forward_hooks", "_forward_pre_hooks", "_backward_hooks", "_backward_pre_hooks")
-
-_Children = Iterable[tuple[str, object]]
+_VALUE_TYPES = (*_SCALAR_TYPES, bytes, complex, range, slice, torch.device)
+_CONTAINER_TYPES = (dict, list, tuple, set, frozenset, deque)
+_ARRAY_TYPES = (torch.Tensor, np.ndarray, bytearray)
+_STEP_METHOD_NAMES = ("compute_loss", "build_optimizer", "build_client_optimizer", "build_scheduler")
+_GRADIENT_HOOK_NAMES = ("_backward_hooks", "_post_accumulate_grad_hooks")
+_LOG_FUNCTION_NAMES = frozenset({"append", "update", "print", "write", "info", "debug", "__setitem__"})
 
 
 class ReadValues:
-    def __init__(self, modules: Mapping[str, nn.Module], functions: Iterable[object] = ()) -> None:
-        """`modules` is by path, and includes the submodules. `functions` are searched as their code is."""
-        self._modules = modules
-        self._names = {"forward", "__call__", "training"}
-        self._excluded_names: set[str] = set()
-        """The attribute names that the code assigns itself or fills, as for a cache."""
-        self._namespaces: dict[int, tuple[str, Mapping[str, Any]]] = {}
+    def __init__(
+        self,
+        task: Any,
+        modules: Mapping[str, nn.Module],
+        server_model: nn.Module | None,
+        hooks: Iterable[object] = (),
+        sent_tensors: Iterable[object] = (),
+    ) -> None:
+        """`modules` is by path, and includes the submodules. `server_model` is None before it is built.
+
+        The clients also run `hooks`, and receive `sent_tensors` besides the state of `modules`.
+        """
+        self._task, self._modules, self._server_model = task, modules, server_model
+        self._search = CodeSearch(task, modules, hooks)
         self._parameters = {
             f"{path}.{name}.requires_grad": parameter
             for path, module in modules.items()
             for name, parameter in module.named_parameters(recurse=False)
         }
-        self._find_namespaces(functions)
-        self._names -= self._excluded_names
-        self._initial_values = self._describe_values()
+        tensors: list[Any] = [*sent_tensors, *(x for m in modules.values() for x in _list_state_tensors(m))]
+        self._sent_tensors = {id(tensor): tensor for tensor in tensors}
+        self._sent_storages = {tensor.untyped_storage() for tensor in tensors if _is_dense_tensor(tensor)}
+        self._key_uses = functools.cache(self._search.list_key_uses)
+        registry_ids = {id(x) for module in modules.values() for x in (module._parameters, module._modules)}
+        self._namespaces = [
+            (namespace, uses)
+            for namespace in self._search.namespaces.values()
+            if not (isinstance(namespace.owner, dict) or id(namespace.values) in registry_ids)
+            if (uses := self._list_watched_uses(namespace))
+        ]
+        self._large_values: dict[int, tuple[object, object, object]] = {}
+        """By id, each value with its length or version, and with its fingerprint."""
+        self._call_count = 0
+        self._initial_values = self._read_values()
+        self._initial_fingerprints = self._compute_fingerprints(self._initial_values)
 
     def __deepcopy__(self, memo: object) -> Self:
         return self
 
     def list_changes(self) -> dict[str, str | None]:
         """Return, by path, a description of each value that has changed since construction."""
-        values = self._describe_values()
-        changed_items = values.items() ^ self._initial_values.items()
-        return {path.lstrip("."): values.get(path) for path, _ in sorted(changed_items)}
+        self._call_count += 1
+        fingerprints = self._compute_fingerprints(values := self._read_values())
+        if fingerprints == self._initial_fingerprints:
+            return {}
+        return {
+            path.lstrip("."): describe_value(values.get(path, [])) or None
+            for path in sorted(fingerprints.keys() | self._initial_fingerprints.keys())
+            if fingerprints.get(path) != self._initial_fingerprints.get(path)
+            if not any(map(self._is_log_file, values.get(path, ())))
+        }
 
-    def has_name(self, name: str) -> bool:
-        return name in self._names
+    @functools.cached_property
+    def _step_search(self) -> CodeSearch:
+        """The trainer's code that the clients do not run."""
+        methods = [self._task.build_server_model] if self._server_model is None else []
+        return search_step_code(self._task, self._server_model, methods, self._search.codes)
 
-    def _describe_values(self) -> dict[str, str]:
-        values = {path: str(parameter.requires_grad) for path, parameter in self._parameters.items()}
-        for path, namespace in self._namespaces.values():
-            for name in namespace.keys() & self._names:
-                if description := describe_value(namespace[name]):
-                    values[f"{path}.{name}"] = description
+    @functools.cached_property
+    def _step_uses(self) -> dict[str, int]:
+        return self._step_search.list_all_uses()
+
+    def _list_watched_uses(self, namespace: SearchedNamespace) -> dict[str, int]:
+        uses = self._search.list_uses(namespace.scopes)
+        parameter_names = getattr(namespace.owner, "_parameters", {}) if _is_module(namespace.owner) else {}
+        for name in list_used_names(namespace, uses):
+            value, use = namespace.values[name], uses.get(name, Use.CONTENT)
+            if any(f"{name}_{suffix}" in parameter_names for suffix in ("v", "orig")):
+                uses[name] = 0  # A hook of PyTorch derives it in each pass.
+            elif isinstance(value, list | dict | set) and not value and not self._is_step_value(name, value):
+                uses[name] = use | Use.ACCUMULATION  # Only the client's code can fill it.
+        return uses
+
+    def _is_step_value(self, name: str, value: object) -> bool:
+        return name in self._step_uses or id(value) in self._step_search.objects
+
+    def _read_values(self) -> dict[str, list[Any]]:
+        """Two namespaces may have one path."""
+        values: dict[str, list[Any]] = {path: [x.requires_grad] for path, x in self._parameters.items()}
+        for namespace, uses in self._namespaces:
+            for name in list_used_names(namespace, uses) if namespace.values else ():
+                entry = name, namespace.values[name], uses.get(name, Use.CONTENT)
+                for path, value in self._iterate_values(namespace.path, *entry, namespace.is_library):
+                    values.setdefault(path, []).append(value)
         for path, module in self._modules.items():
-            values[f"{path}.<hooks>"] = str([len(vars(module).get(name, ())) for name in _HOOK_NAMES])
+            registries = [vars(module).get(name, {}) for name in HOOK_NAMES]
+            values[f"{path}.<hooks>"] = [str(list(map(len, registries)))]
+            values[f"{path}.<layers>"] = [type(module), *module._modules.values()]
+            if any(registries):
+                hooks = (hook for registry in registries for hook in registry.values())
+                if hooks_with_result := list(filter(has_result, hooks)):
+                    values[f"{path}.<hooks with a result>"] = hooks_with_result
         return values
 
-    def _find_namespaces(self, functions: Iterable[object]) -> None:
-        """Code obtains a value only through the names and the strings in its code objects."""
-        visited: dict[int, object] = {id(module): module for module in self._modules.values()}
-        tensors = [tensor for module in self._modules.values() for tensor in _list_state_tensors(module)]
-        storages = {tensor.untyped_storage() for tensor in tensors if _is_dense_tensor(tensor)}
-        pending = [child for item in self._modules.items() for child in self._visit_module(*item)]
-        pending += [("self", function) for function in functions]
-        while pending:
-            for path, value in pending:
-                if id(value) not in visited:
-                    visited[id(value)] = value
-                    pending += self._visit_value(path, value)
-            pending = []
-            for path, namespace in self._namespaces.values():
-                for name in sorted(namespace.keys() & self._names):
-                    value = namespace[name]
-                    if (type(value) is list and not value) or (
-                        _is_dense_tensor(value) and value.untyped_storage() in storages
-                    ):
-                        self._excluded_names.add(name)
-                    elif id(value) not in visited:
-                        pending.append((f"{path}.{name}", value))
+    def _iterate_values(
+        self, prefix: str, name: str, value: Any, use: int, is_library: bool, depth: int = 0
+    ) -> Iterator[tuple[str, object]]:
+        """Yield `value`, or those of its entries that the code names, unless it is a log or a cache."""
+        path, kind = f"{prefix}.{name}", type(value)
+        if use == Use.CONTENT and kind in (bool, int, float):
+            yield path, value
+            return
+        if use & Use.ASSIGNMENT and (is_library or not self._step_uses.get(name, 0) & Use.WRITE):
+            return
+        if issubclass(kind, dict) and (is_library or use & Use.WRITE or not use & Use.CONTENT):
+            uses = self._key_uses(kind)
+            for key in (key for key in uses if dict.__contains__(value, key) and depth < _MAX_DEPTH):
+                yield from self._iterate_values(path, key, value[key], uses[key], is_library, depth + 1)
+            return
+        if use & Use.ACCUMULATION or not use & Use.READ:
+            return
+        is_mutated = use & Use.MUTATION and issubclass(kind, (*_ARRAY_TYPES, *_CONTAINER_TYPES))
+        if is_mutated and (is_library or not self._is_step_value(name, value)):
+            return
+        if use & Use.READ == Use.CALL and not callable(value) and value is not None:  # As for `tensor.log()`.
+            return
+        if use & Use.READ == Use.METADATA and issubclass(kind, torch.Tensor):
+            return
+        if not is_library or issubclass(kind, (*_SCALAR_TYPES, torch.Tensor, tuple)):
+            yield path, value
 
-    def _visit_module(self, path: str, module: nn.Module) -> _Children:
-        self._add_namespace(path, vars(module))
-        if module._non_persistent_buffers_set:
-            self._add_namespace(path, module._buffers)
-        hooks = (hook for name in _HOOK_NAMES for hook in vars(module).get(name, {}).values())
-        return [(path, value) for value in (type(module), *hooks)]
+    def _compute_fingerprints(self, values: dict[str, list[Any]]) -> dict[str, object]:
+        return {path: [self._compute_fingerprint(x) for x in items] for path, items in values.items()}
 
-    def _visit_value(self, path: str, value: Any) -> _Children:
-        kind: Any = type(value)
-        children: Iterable[object] = ()
-        if kind is types.FunctionType:
-            return self._visit_function(value)
+    def _compute_fingerprint(self, value: Any, depth: int = 0) -> object:
+        """Return an object that equals an earlier result only if `value` has the same content."""
+        kind = type(value)
+        if kind is bool or kind is str or kind is int:
+            return kind, value
+        if issubclass(kind, (type, nn.Module)):
+            return id(value)
+        if issubclass(kind, _VALUE_TYPES):
+            return repr(value)
         if kind is types.MethodType:
-            children = value.__func__, value.__self__
-        elif kind in (property, staticmethod, classmethod):
-            children = [value.fget if kind is property else value.__func__]
-        elif kind is functools.partial:
-            children = value.func, *value.args, *value.keywords.values()
-        elif kind in (list, tuple):
-            children = value[:MAX_SEARCHED_ITEMS]
-        elif issubclass(kind, dict):
-            self._add_namespace(path, value)
-        elif issubclass(kind, type):
-            for cls in value.__mro__:
-                is_layer = cls is not nn.Module and cls.__module__.startswith("torch.nn.modules.")
-                if is_layer or is_searched_module(cls.__module__):
-                    self._namespaces.setdefault(id(cls), (cls.__qualname__, vars(cls)))
-            if issubclass(value, torch.autograd.Function):
-                self._names.add("backward")
-        elif is_searched_module(value.__name__) if inspect.ismodule(value) else is_helper_class(kind):
-            self._add_namespace(path, getattr(value, "__dict__", {}))
-            # Another module, such as the parent, has values but runs no client-side code.
-            children = () if isinstance(value, nn.Module) else [kind]
-        return [(path, child) for child in children]
+            return id(value.__func__), id(value.__self__)
+        if issubclass(kind, _ARRAY_TYPES):
+            with torch._C.DisableTorchFunction(), torch._C._DisableTorchDispatch():
+                return self._compute_array_fingerprint(value)
+        if issubclass(kind, _CONTAINER_TYPES) and depth < _MAX_DEPTH:
+            size = len(value) * _BYTES_PER_ITEM if len(value) > MAX_SEARCHED_ITEMS else 0
+            return self._limit_rate(
+                value,
+                size,
+                len(value),
+                lambda: [self._compute_fingerprint(item, depth + 1) for item in list_items(value)],
+            )
+        return id(value)
 
-    def _visit_function(self, function: types.FunctionType) -> Iterator[tuple[str, object]]:
-        instructions = list(list_instructions(function.__code__))
-        strings = {x.argval for x in instructions if x.opname == "LOAD_CONST" and isinstance(x.argval, str)}
-        self._names |= strings | {x.argval for x in instructions if x.opcode in dis.hasname}
-        for instruction in instructions:
-            if instruction.opname in ("STORE_ATTR", "STORE_GLOBAL"):
-                self._excluded_names.add(instruction.argval)
-            elif instruction.opname == "STORE_SUBSCR":
-                self._excluded_names |= strings
-        if is_searched_module(module_name := function.__globals__.get("__name__", "builtins")):
-            self._add_namespace(module_name, function.__globals__)
-        for name, cell in zip(function.__code__.co_freevars, function.__closure__ or (), strict=True):
-            if cell != types.CellType():
-                yield name, cell.cell_contents
+    def _compute_array_fingerprint(self, value: Any) -> object:
+        version = None
+        if isinstance(value, torch.Tensor):
+            is_dense = _is_dense_tensor(value)
+            if id(value) in self._sent_tensors or (
+                is_dense and value.untyped_storage() in self._sent_storages
+            ):
+                return None
+            version = None if value.is_inference() else value._version
+            if not is_dense:
+                return id(value), version
+        with contextlib.suppress(RuntimeError, TypeError, ValueError):  # As for an array of objects.
+            size = len(value) if isinstance(value, bytearray) else value.nbytes
+            return self._limit_rate(value, size, version, lambda: _hash_array(value))
+        return id(value)
 
-    def _add_namespace(self, path: str, namespace: Mapping[str, Any]) -> None:
-        self._namespaces.setdefault(id(namespace), (path, namespace))
+    def _limit_rate(
+        self, value: object, size: int, version: object, compute_fingerprint: Callable[[], object]
+    ) -> object:
+        if size <= COMPARED_BYTES_PER_CALL:
+            return compute_fingerprint()
+        entry = self._large_values.get(id(value))
+        if not entry or entry[1] != version or self._call_count % (1 + size // COMPARED_BYTES_PER_CALL) == 0:
+            entry = self._large_values[id(value)] = value, version, compute_fingerprint()
+        return entry[2]
+
+    def _is_log_file(self, value: object) -> bool:
+        is_data = isinstance(value, (*_VALUE_TYPES, *_ARRAY_TYPES))
+        return not (is_data or callable(value)) and is_process_local(value, self._task)
+
+
+def search_step_code(
+    task: object,
+    server_model: nn.Module | None,
+    methods: Iterable[object] = (),
+    skipped_codes: Collection[types.CodeType] = (),
+) -> CodeSearch:
+    """Search the server half and `methods`, which are by default those that run in or set up a step."""
+    modules = {} if server_model is None else dict(server_model.named_modules())
+    hooks = [] if server_model is None else list_gradient_hooks(server_model)
+    methods = methods or [getattr(task, name) for name in _STEP_METHOD_NAMES]
+    return CodeSearch(task, modules, [*methods, *hooks], skipped_codes)
+
+
+def list_gradient_hooks(model: nn.Module) -> list[object]:
+    registries = (
+        getattr(parameter, name) for parameter in model.parameters() for name in _GRADIENT_HOOK_NAMES
+    )
+    return [hook for registry in registries if registry for hook in registry.values()]
+
+
+def has_result(hook: Any) -> bool:
+    """Return False for a hook that only observes, such as one for a log."""
+    if isinstance(hook, functools.partial | types.MethodType):
+        return has_result(hook.func if isinstance(hook, functools.partial) else hook.__func__)
+    function = inspect.unwrap(hook if inspect.isfunction(hook) else type(hook).__call__)
+    # A lambda returns the result of its `append` or `print`.
+    names = function.__code__.co_names if getattr(function, "__name__", "") == "<lambda>" else ()
+    return not (is_procedure(function) or _LOG_FUNCTION_NAMES.intersection(names))
+
+
+def _hash_array(value: Any) -> object:
+    if isinstance(value, torch.Tensor):  # `numpy` would make the tensor's own storage unresizable.
+        copy = value.detach().to("cpu", copy=True, memory_format=torch.contiguous_format)
+        return value.dtype, value.shape, _hash_array(copy.view(-1).view(torch.uint8).numpy())
+    array = np.ascontiguousarray(value)
+    return array.dtype, array.shape, compute_checksum(split_bytes(array.reshape(-1).view(np.uint8).data))
+
+
+def _is_module(value: object) -> bool:
+    return issubclass(type(value), nn.Module)
 
 
 def describe_value(value: Any) -> str:
@@ -156,19 +283,6 @@ def describe_value(value: Any) -> str:
             return ""
         values = value.detach().float()
         return " ".join(f"{part.sum().item():.4g}" for part in (values.clamp(min=0), values.clamp(max=0)))
-
-
-def iterate_code_objects(code: object) -> Iterator[types.CodeType]:
-    """Yield `code` and the code objects of its nested functions, or nothing if it is no code object."""
-    if isinstance(code, types.CodeType):
-        yield code
-        for constant in code.co_consts:
-            yield from iterate_code_objects(constant)
-
-
-def list_instructions(code: types.CodeType) -> list[dis.Instruction]:
-    """Include those of nested functions."""
-    return [item for nested in iterate_code_objects(code) for item in dis.get_instructions(nested)]
 
 
 def _is_dense_tensor(value: object) -> bool:

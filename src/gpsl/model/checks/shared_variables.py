@@ -15,8 +15,8 @@ from typing import Any
 
 import torch
 
+from gpsl.model.checks.access_paths import list_instructions
 from gpsl.model.checks.hidden_state import Queries, find_queries
-from gpsl.model.checks.read_values import list_instructions
 from gpsl.model.object_kinds import MAX_SEARCHED_ITEMS, WRAPPER_TYPES, is_module_namespace, is_user_module
 from gpsl.model.state.namespaces import ObjectAttributes
 

@@ -40,6 +40,13 @@ class Cut:
     def list_skipped_modules(self) -> list[nn.Module]:
         return list(map(self.model.get_submodule, (*self.client_modules, self.name)))
 
+    def list_client_modules(self) -> dict[str, nn.Module]:
+        return {
+            path: module
+            for root in (*self.client_modules, self.name)
+            for path, module in self.model.get_submodule(root).named_modules(prefix=root)
+        }
+
     def list_client_changes(self) -> dict[str, Any]:
         return {
             path: value for values in self.watched_values for path, value in values.list_changes().items()
@@ -70,14 +77,11 @@ class ModelPart(nn.Module):
                 return run_until_cut(self.cut, inputs)
             return _run_from_cut(self.cut, inputs, self._check_client_trace)
 
-    def watch_client_code(self) -> None:
+    def watch_client_code(self, task: object, server_model: nn.Module) -> None:
         """Make this server half refuse a step in which the code before the cut would behave differently."""
-        modules = {
-            path: module
-            for root in (*self.cut.client_modules, self.cut.name)
-            for path, module in self.cut.model.get_submodule(root).named_modules(prefix=root)
-        }
-        self.cut.watched_values[:] = [ReadValues(modules)]
+        tensors = [operator.attrgetter(path)(self.cut.model) for path in self.cut.client_tensors]
+        modules = self.cut.list_client_modules()
+        self.cut.watched_values[:] = [ReadValues(task, modules, server_model, sent_tensors=tensors)]
 
     def _check_client_trace(self, context: str, checksum: int) -> None:
         if not (self.cut.watched_values and self.training):

@@ -12,7 +12,7 @@ import torch
 from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
 
-from gpsl.model.checks.read_values import list_instructions
+from gpsl.model.checks.access_paths import list_instructions
 from gpsl.model.object_kinds import (
     MAX_SEARCHED_ITEMS,
     WRAPPER_TYPES,

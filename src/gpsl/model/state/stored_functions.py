@@ -11,7 +11,7 @@ from collections.abc import Callable
 from typing import Any, NoReturn
 
 from gpsl.errors import TaskError
-from gpsl.model.checks.read_values import iterate_code_objects
+from gpsl.model.checks.access_paths import iterate_code_objects
 from gpsl.model.object_kinds import is_searched_module
 from gpsl.model.state.namespaces import is_plain_data
 

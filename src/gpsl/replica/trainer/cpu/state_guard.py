@@ -21,7 +21,7 @@ from typing import Any
 import torch
 from torch import nn
 
-from gpsl.model.checks.read_values import list_instructions
+from gpsl.model.checks.access_paths import list_instructions
 from gpsl.model.splitting.model_part import Cut, ModelPart, has_state
 
 

@@ -11,7 +11,6 @@ from torch.utils._pytree import tree_leaves
 
 from gpsl.errors import TaskError
 from gpsl.ledger.layout import Layout
-from gpsl.model.checks.read_values import ReadValues
 from gpsl.model.checks.shared_variables import find_shared_variables
 from gpsl.model.initial_weights import load_weights_file
 from gpsl.model.loading import (
@@ -36,6 +35,7 @@ from gpsl.model.task import Task
 from gpsl.model.tensors import WeightsCodec
 from gpsl.replica.trainer.optimizers.own_rate_changes import record_plateau_reductions
 from gpsl.replica.trainer.optimizers.rate_factor import keep_rates_scaled
+from gpsl.replica.trainer.state.client_values import ClientValues
 from gpsl.replica.trainer.state.model_half import ModelHalf, list_state_tensors
 from gpsl.replica.trainer.state.task_state import TaskState, create_local_objects
 from gpsl.settings import PipelineSettings
@@ -45,13 +45,16 @@ class SplitModel:
     def __init__(self, task: Task, seed: int, device: torch.device) -> None:
         self.task = task
         self._seed, self.device = seed, device
-        models = build_client_model(task, seed, device), build_server_model(task, seed, device)
-        if name := find_shared_tensor(*models):
-            raise TaskError(
-                f"the client model's {name!r} is also in the server model; the halves cannot share it"
-            )
+        client_model = build_client_model(task, seed, device)
+        self._client_values = ClientValues(task, client_model)
+        with self._client_values.watch_server_builder():
+            models = client_model, build_server_model(task, seed, device)
+            if name := find_shared_tensor(*models):
+                raise TaskError(
+                    f"the client model's {name!r} is also in the server model; the halves cannot share it"
+                )
         for part in list_model_parts(models[1]).values():
-            part.watch_client_code()
+            part.watch_client_code(task, models[1])
         roots, queries = find_shared_variables(task, models[1])
         self.client = ModelHalf(
             "client", models[0], task, task.build_client_optimizer, device, models, queries
@@ -60,7 +63,6 @@ class SplitModel:
         self._has_client_code = False
         self.is_pipelined = False
         """Whether server-side steps may run before the previous window's client-side update."""
-        self._client_values = ReadValues({})
         self.weights_codec = WeightsCodec(self.client.model)
         variables = AttributeStore(
             "variables",
@@ -138,8 +140,9 @@ class SplitModel:
 
     def reset_optimizers(self, pipeline: PipelineSettings, total_steps: int | None) -> None:
         self.task.pipeline = pipeline
-        self.client.reset_optimizer(total_steps)
-        self.server.reset_optimizer(total_steps)
+        with self._client_values.watch_optimizer_builders(self.server.model):
+            self.client.reset_optimizer(total_steps)
+            self.server.reset_optimizer(total_steps)
         for half in (self.client, self.server):
             half.watch_scheduler(store for _, store in self.stores)
         self._has_client_code = not self.client.has_independent_update
@@ -174,11 +177,7 @@ class SplitModel:
         snapshot.add_tree("task", tree)
 
     def save_client_state(self, snapshot: Snapshot) -> None:
-        if changes := self._client_values.list_changes():
-            raise TaskError(
-                f"the client model reads state that training has changed ({', '.join(changes)}), but the "
-                "clients receive only its state_dict; use that state only in the server model"
-            )
+        self._client_values.check_steps()
         self.client.save_state(
             snapshot, list_aliases(self._index_arrays()) if self._has_client_code else None
         )
@@ -260,6 +259,4 @@ class SplitModel:
             half.begin_attempt(trees[half.name])
         for name, store in self.stores:
             store.begin_attempt(trees.get(name, {}))
-        parts = list_model_parts(self.server.model).values()
-        watched_modules = {module for part in parts for module in part.cut.model.modules()}
-        self._client_values = ReadValues(dict(self.client.model.named_modules(memo=watched_modules)))
+        self._client_values.begin_attempt(self.server.model)

@@ -8,7 +8,7 @@ from torch.utils._pytree import tree_leaves
 from torch.utils.hooks import RemovableHandle
 
 from gpsl.errors import TaskError
-from gpsl.model.checks.read_values import ReadValues
+from gpsl.model.checks.code_search import CodeSearch
 from gpsl.model.task import Task, list_declared_names
 
 _REGISTRY_NAMES = ("_backward_hooks", "_post_accumulate_grad_hooks")
@@ -93,8 +93,8 @@ def _are_hooks_restored(task: Task, keys: set[int]) -> bool:
     """Return whether `load_state_dict` registers hooks, or names the attributes that have their handles."""
     if not keys:
         return True
-    code = ReadValues({}, [task.load_state_dict])
-    if any(map(code.has_name, ("register_hook", "register_post_accumulate_grad_hook"))):
+    names = CodeSearch(task, {}, [task.load_state_dict]).list_all_uses()
+    if names.keys() & {"register_hook", "register_post_accumulate_grad_hook"}:
         return True
     values = tree_leaves([vars(task).get(name) for name in list_declared_names(task)])
     return keys <= {value.id for value in values if isinstance(value, RemovableHandle)}
