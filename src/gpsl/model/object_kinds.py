@@ -41,6 +41,8 @@ _SHARED_TYPES = (type, types.ModuleType, types.FunctionType, logging.Logger, tor
 """An object does not own a resource that it reaches only through these."""
 _MAX_ITERATOR_DEPTH = 6
 _saved_objects = weakref.WeakValueDictionary[int, object]()
+DATASET_STATE_NAMES = weakref.WeakKeyDictionary[type, set[str]]()
+"""By the class of a dataset, the attributes that the steps can change. The others hold constant samples."""
 
 
 @functools.cache

@@ -8,11 +8,26 @@ import gc
 from typing import Any
 
 
+def list_cached_results(function: Any) -> dict[object, object]:
+    """Return the results by cache key. Unlike a call, this does not change the order of eviction."""
+    referents = gc.get_referents(function)
+    cache = _get_cache(function, referents)
+    if function.cache_parameters()["maxsize"] is None:
+        return dict(cache)
+    link_types = set(map(type, cache.values()))
+    items = [x for x in referents[1:] if type(x) is not type or x not in link_types][: 2 * len(cache)]
+    return dict(zip(items[::2], items[1::2], strict=True))
+
+
+def _get_cache(function: Any, referents: list[Any]) -> dict[Any, object]:
+    """A bounded cache's keys and results precede its dictionary, and the wrapper's attributes follow it."""
+    return [item for item in referents if type(item) is dict and item is not vars(function)][-1]
+
+
 def list_cached_calls(function: Any) -> dict[object, functools.partial[object]]:
     """Return, by cache key, the call of `function` that returns that entry."""
     referents = gc.get_referents(function)
-    # A bounded cache's results precede its dictionary, and the wrapper's attributes follow it.
-    cache = [item for item in referents if type(item) is dict and item is not vars(function)][-1]
+    cache = _get_cache(function, referents)
     keyword_marker = [item for item in referents if type(item) is object][-1]
     is_typed, calls = function.cache_parameters()["typed"], {}
     for key in cache:

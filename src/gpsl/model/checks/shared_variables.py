@@ -6,6 +6,7 @@ to its function's module. An attribute's name may refer to any class or module t
 """
 
 import dis
+import functools
 import gc
 import sys
 import types
@@ -93,6 +94,8 @@ class _NameSearch:
             self._obtained_modules.add(_get_base_name(value.__name__))
         elif kind is types.FunctionType:
             return self._visit_function(value)
+        elif kind is functools._lru_cache_wrapper:
+            return [value.__wrapped__]
         elif issubclass(kind, _TRAVERSED_TYPES) or self._is_user_module(kind.__module__):
             return () if is_module_namespace(value) else (kind, *gc.get_referents(value)[:MAX_SEARCHED_ITEMS])
         return ()

@@ -5,7 +5,7 @@ Format 6 is MessagePack: the format version, then a map from names to trees. In 
 keep a tensor's memory format, a sparse tensor's entries and a NumPy scalar's type. Format 2 lacks the trees
 of the Task's own state. Format 3 lacks the names of the optimizers' parameters and of the frozen ones.
 Format 4 has the views within each attribute store instead of one alias table. Format 5 lacks the digests of
-the Task's data files.
+the Task's data files, the names of saved addresses, and the checksums of cached results.
 """
 
 from collections import Counter, deque

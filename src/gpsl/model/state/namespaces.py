@@ -14,6 +14,7 @@ from torch.optim.lr_scheduler import LRScheduler
 
 from gpsl.model.checks.access_paths import list_instructions
 from gpsl.model.object_kinds import (
+    DATASET_STATE_NAMES,
     MAX_SEARCHED_ITEMS,
     WRAPPER_TYPES,
     has_names,
@@ -25,6 +26,7 @@ from gpsl.model.object_kinds import (
     list_slot_names,
 )
 from gpsl.model.splitting.model_part import list_model_parts
+from gpsl.model.task import Task
 
 _WATCHED_MODULE_NAMES = {"training", "_forward_hooks", "_forward_pre_hooks", "_backward_hooks"}
 _MODULE_NAMES = frozenset(vars(torch.nn.Module())) - _WATCHED_MODULE_NAMES
@@ -175,6 +177,8 @@ def _get_attributes(owner: Any) -> MutableMapping[str, Any]:
         return IndexedItems(owner)
     if isinstance(owner, types.CellType):
         return ObjectAttributes(owner, ["cell_contents"])
+    if _is_step_dataset(owner):
+        return ObjectAttributes(owner, DATASET_STATE_NAMES[type(owner)])
     values = getattr(owner, "__dict__", {})
     if isinstance(owner, types.FunctionType):
         has_mutable_default = any(isinstance(value, list | dict) for value in owner.__defaults__ or ())
@@ -227,8 +231,12 @@ def is_searched_object(value: object, task: object) -> bool:
     if isinstance(value, LRScheduler):
         return is_additional_object(value)
     if not is_helper_class(type(value)):  # type: ignore[arg-type]
-        return isinstance(value, (types.CellType, *WRAPPER_TYPES))
+        return isinstance(value, (types.CellType, *WRAPPER_TYPES)) or _is_step_dataset(value)
     return not (_is_library_object(value, task) and is_process_local(value, task))
+
+
+def _is_step_dataset(value: object) -> bool:
+    return type(value) in DATASET_STATE_NAMES and not isinstance(value, Task)
 
 
 def _is_library_object(value: object, task: object) -> bool:

@@ -18,6 +18,7 @@ from gpsl.model.precision import select_precision
 from gpsl.model.private_generators import PrivateGenerators
 from gpsl.model.randomness import seed_generators
 from gpsl.model.splitting.model_part import REFERENCE_PASS_COUNT, build_changed_state_error, list_model_parts
+from gpsl.model.state.addresses import list_addresses, replace_addresses
 from gpsl.model.state.alias_table import index_arrays, index_model_tensors, read_alias_table, restore_aliases
 from gpsl.model.state.attributes import AttributeStore, flatten_namespaces, save_namespaces, try_encode
 from gpsl.model.state.codec import decode_state, decode_tree, encode_tree
@@ -193,6 +194,7 @@ class EvaluationModel:
         attributes = self._task_stores[1]
         variables, self._variables_tree = self.trained.task_state.variables, trees.get("task", {})
         self._parameter_groups = build_validation_optimizers(task, self._halves, trees)
+        replace_addresses(trees, lambda: list_addresses(task, self._halves))
         if not attributes.restore_local_objects(tree) or tree.get("attributes_local"):
             create_local_objects(task, model, (), self._layout, self._device)
         load_model_state(client_model, trees["client"], task, self._device)

@@ -12,6 +12,7 @@ from typing import Any, NamedTuple
 import torch
 from msgspec.structs import replace
 
+from gpsl.model.checks.cached_results import TREE_KEY
 from gpsl.model.loading import load_task
 from gpsl.model.state.attributes import try_encode
 from gpsl.model.state.codec import decode_tree, encode_tree
@@ -75,6 +76,8 @@ def replace_built_values(
             )
         return
 
+    if has_other_code or (change and change.previous_total_steps != plan.total_steps):
+        trees.get("task", {}).pop(TREE_KEY, None)  # A cached function may now have other results.
     values, previous_values, repeated_values = (
         build_values(model, settings, plan.pipeline, plan.total_steps),
         {},

@@ -11,6 +11,8 @@ from torch.utils._pytree import tree_leaves
 
 from gpsl.errors import TaskError
 from gpsl.ledger.layout import Layout
+from gpsl.model.checks.cached_results import CachedResults
+from gpsl.model.checks.read_values import search_step_code
 from gpsl.model.checks.shared_variables import find_shared_variables
 from gpsl.model.initial_weights import load_weights_file
 from gpsl.model.loading import (
@@ -21,6 +23,7 @@ from gpsl.model.loading import (
 from gpsl.model.private_generators import PrivateGenerators
 from gpsl.model.randomness import preserve_generators, seed_generators
 from gpsl.model.splitting.model_part import list_model_parts
+from gpsl.model.state.addresses import Addresses, list_addresses, replace_addresses, save_addresses
 from gpsl.model.state.alias_table import (
     Arrays,
     index_model_tensors,
@@ -30,6 +33,7 @@ from gpsl.model.state.alias_table import (
 )
 from gpsl.model.state.attributes import AttributeStore
 from gpsl.model.state.codec import Snapshot
+from gpsl.model.state.dataset_state import register_dataset_state
 from gpsl.model.state.namespaces import list_namespaces
 from gpsl.model.task import Task
 from gpsl.model.tensors import WeightsCodec
@@ -56,6 +60,8 @@ class SplitModel:
         for part in list_model_parts(models[1]).values():
             part.watch_client_code(task, models[1])
         roots, queries = find_shared_variables(task, models[1])
+        step_code = search_step_code(task, models[1])
+        register_dataset_state(step_code, type(task))
         self.client = ModelHalf(
             "client", models[0], task, task.build_client_optimizer, device, models, queries
         )
@@ -79,6 +85,7 @@ class SplitModel:
             for store in (half.model_attributes, half.other_attributes)
         ]
         self._generators = PrivateGenerators((self.server.model, task))
+        self._cached_results = CachedResults(task, models, step_code)
 
     def list_attributes(self) -> dict[str, Any]:
         """Return the present values of all attributes that a restore covers, by path."""
@@ -170,18 +177,26 @@ class SplitModel:
             snapshot.add_tree("paired_client", tree)
 
     def save_server_state(self, snapshot: Snapshot) -> None:
-        self.server.save_state(snapshot)
+        self.server.save_state(snapshot, extend_tree=lambda x: save_addresses([x], self._list_addresses))
         tree = self.task_state.save_state()
+        tree |= save_addresses([tree], self._list_addresses) | self._cached_results.save_checksums()
         if any(store.has_saved_arrays for name, store in self._list_all_stores() if name != "client"):
             tree["aliases"] = list_aliases(self._index_arrays())
         snapshot.add_tree("task", tree)
 
     def save_client_state(self, snapshot: Snapshot) -> None:
         self._client_values.check_steps()
+        changes = [] if self.is_pipelined else self.task_state.save_client_changes()
         self.client.save_state(
-            snapshot, list_aliases(self._index_arrays()) if self._has_client_code else None
+            snapshot,
+            list_aliases(self._index_arrays()) if self._has_client_code else None,
+            lambda tree: save_addresses([tree, *(x for _, x in changes if x)], self._list_addresses),
         )
-        snapshot.add_tree("task_changes", [] if self.is_pipelined else self.task_state.save_client_changes())
+        snapshot.add_tree("task_changes", changes)
+
+    def _list_addresses(self) -> Addresses:
+        halves = self.client, self.server
+        return list_addresses(self.task, [x.model for x in halves], [x.optimizer for x in halves])
 
     def _list_all_stores(self) -> list[tuple[str, AttributeStore]]:
         halves = self.client, self.server
@@ -241,6 +256,7 @@ class SplitModel:
                 for half in (self.client, self.server)
             }
             self._find_generators()
+        replace_addresses(trees, self._list_addresses)
         self.client.load_weights(trees["client"])  # A server-side attribute may be an alias of them.
         self.server.load_state(trees["server"], rate_factor)
         with self.server.preserve_replanned_schedule(trees["server"]):
@@ -260,3 +276,4 @@ class SplitModel:
         for name, store in self.stores:
             store.begin_attempt(trees.get(name, {}))
         self._client_values.begin_attempt(self.server.model)
+        self._cached_results.begin_attempt(trees.get("task", {}))

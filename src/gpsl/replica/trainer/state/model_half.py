@@ -329,7 +329,12 @@ class ModelHalf:
             return read_optimizer_average(self.optimizer, self.model, self.parameters)
         return (self._average.tensors or get_state_tensors(self.model)) if self._has_moving_average else {}
 
-    def save_state(self, snapshot: Snapshot, aliases: list[list[Alias]] | None = None) -> None:
+    def save_state(
+        self,
+        snapshot: Snapshot,
+        aliases: list[list[Alias]] | None = None,
+        extend_tree: Callable[[dict[str, Any]], dict[str, Any]] = lambda tree: {},
+    ) -> None:
         """Add this half to `snapshot`. Raise `TaskError` if a weight or an optimizer value is not finite."""
         self._parameter_hooks.check_hooks(self._task if self.name == "server" else None)
         window, optimizer_state = self._updated_window, dict[str, Any](state={})
@@ -360,7 +365,7 @@ class ModelHalf:
             **self.other_attributes.save_attributes(),
             **(window.scheduler_tree if window else self._save_scheduler()),
         }
-        snapshot.add_tree(self.name, tree | {"aliases": aliases})
+        snapshot.add_tree(self.name, tree | {"aliases": aliases} | extend_tree(tree))
 
     def _save_scheduler(self) -> dict[str, Any]:
         return {

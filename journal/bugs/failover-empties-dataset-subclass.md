@@ -1,0 +1,15 @@
+# A failover emptied a replay buffer that derives from `Dataset`
+
+Case `failover_empties_dataset_subclass`, found by an independent comparison of Tasks with plain PyTorch.
+
+**Symptom.** A new leader started with an empty buffer, and the run finished with other weights.
+
+**Cause.** Every `Dataset` was exempt from the restore and from its guard, because it may hold many samples and open files.
+
+**Fix.** The attributes of a dataset that the steps' code writes are state like any other. So are the empty containers and the helpers that this code names. The rest stays exempt.
+
+**Limit.** `__getitem__` is not searched, because it may fill a cache of samples.
+
+**Test.** tests/model/test_indirect_state.py.
+
+**Cost.** Not measured. Each instance of the Task has its steps' code searched once.

@@ -1,0 +1,148 @@
+"""Refuses a result of `functools.cache` that a failover would change, such as a copy of trained weights.
+
+A new leader's caches are empty, which is harmless if the functions return the same results again. So a state
+has a checksum of each result that a step has cached, and the new leader compares its own before it commits.
+"""
+
+import functools
+import hashlib
+from collections.abc import Iterator, Sequence
+from typing import Any
+
+import numpy as np
+import torch
+from torch.utils._pytree import tree_leaves
+
+from gpsl.errors import TaskError
+from gpsl.model.checks.access_paths import iterate_code_objects
+from gpsl.model.checks.cached_calls import list_cached_results
+from gpsl.model.checks.code_search import CodeSearch
+from gpsl.model.object_kinds import is_user_module
+from gpsl.model.state.addresses import list_addresses
+from gpsl.model.state.attributes import try_encode
+from gpsl.model.state.namespaces import is_plain_data
+
+MAX_RESULT_COUNT = 128
+"""Of one function. A larger cache is not listed, because that would slow every step."""
+TREE_KEY = "cached_results"
+_PROCESS_NAMES = frozenset({"time", "time_ns", "monotonic", "perf_counter", "getpid", "fileno"})
+"""A function that calls one of these serves a log, and has another result in each process."""
+_ARGUMENT_TYPES = (int, float, str, bytes, type(None), type, torch.dtype, torch.device, np.generic)
+
+_Checksums = dict[str, bytes]
+"""By a description of the arguments."""
+
+
+class _Cache:
+    def __init__(self, function: Any) -> None:
+        self.function = function
+        self.initial_keys = set(list_cached_results(function))
+        """Every process has these, from the Task's constructor and model builders."""
+        self.statistics: object = None
+        self.results: dict[object, tuple[object, str | None]] = {}
+        """By key, each result of the last save, with its key in `checksums` if it has one."""
+        self.checksums: _Checksums = {}
+
+
+class CachedResults:
+    def __init__(self, task: object, halves: Sequence[torch.nn.Module], step_code: CodeSearch) -> None:
+        self._task, self._halves = task, halves
+        functions = [x for x in step_code.objects.values() if _is_user_cache(x, type(task))]
+        self._caches = {
+            f"{i} {_get_name(x)}": _Cache(x) for i, x in enumerate(sorted(functions, key=_get_name))
+        }
+        self._has_clearing_code = "cache_clear" in step_code.list_all_uses()
+
+    def begin_attempt(self, tree: dict[str, Any]) -> None:
+        """Empty each cache that has a result of a discarded step, or of another instance."""
+        for name, cache in self._caches.items():
+            cache.checksums = dict(tree.get(TREE_KEY, {}).get(name, {}))
+            cache.statistics, cache.results = None, {}
+            results = self._list_late_results(cache)
+            if any(
+                cache.checksums.get(call) != checksum for _, call, checksum in self._hash_results(results)
+            ):
+                cache.function.cache_clear()
+            else:
+                cache.results = {key: (x, None) for key, x in results.items()}
+
+    def save_checksums(self) -> dict[str, Any]:
+        """Return the entry of a tree. Raise `TaskError` if a result differs from an earlier leader's."""
+        for cache in self._caches.values():
+            statistics = cache.function.cache_info()
+            is_changed = self._has_clearing_code or cache.statistics != statistics[1:]
+            if is_changed and statistics.currsize <= MAX_RESULT_COUNT:
+                self._update_checksums(cache)
+            cache.statistics = statistics[1:]
+        checksums = {name: cache.checksums for name, cache in self._caches.items() if cache.checksums}
+        return {TREE_KEY: checksums} if checksums else {}
+
+    def _update_checksums(self, cache: _Cache) -> None:
+        previous, results = cache.results, self._list_late_results(cache)
+        kept = {key: entry for key, entry in previous.items() if results.get(key, cache) is entry[0]}
+        for key in previous.keys() - kept.keys():
+            cache.checksums.pop(previous[key][1] or "", None)
+        cache.results = {key: kept.get(key, (result, None)) for key, result in results.items()}
+        unhashed = {key: result for key, (result, call) in cache.results.items() if call is None}
+        is_stable = not self._has_clearing_code
+        cache.results |= {key: (x, "") for key, x in unhashed.items() if is_stable or key in kept}
+        for key, call, checksum in self._hash_results(unhashed):
+            if cache.checksums.get(call, checksum) != checksum and key not in kept:
+                raise TaskError(
+                    f"the cached function {_get_name(cache.function)} has another result than before a "
+                    "failover, which empties its cache; keep that result in an attribute, as "
+                    "functools.cached_property does"
+                )
+            if is_stable or key in kept:  # A result that each step discards is no state.
+                cache.results[key] = unhashed[key], call
+                cache.checksums.setdefault(call, checksum)
+
+    def _list_late_results(self, cache: _Cache) -> dict[object, object]:
+        results = list_cached_results(cache.function).items()
+        return {key: result for key, result in results if key not in cache.initial_keys}
+
+    def _hash_results(self, results: dict[object, object]) -> Iterator[tuple[object, str, bytes]]:
+        """Yield the key, the call and the checksum of each result that has numbers of its own."""
+        if not results:
+            return
+        get_names = functools.cache(
+            lambda: {x: n for n, x in list_addresses(self._task, self._halves).items()}
+        )
+        for key, result in results.items():
+            arguments = [
+                repr(x)
+                if isinstance(x, _ARGUMENT_TYPES)
+                else ""
+                if type(x) is object
+                else get_names().get(id(x))
+                for x in tree_leaves(key)
+            ]
+            numbers = [] if None in arguments else self._list_numbers(result)
+            if numbers and (content := try_encode(numbers)):
+                yield key, str(arguments), hashlib.sha256(content).digest()[:16]
+
+    def _list_numbers(self, result: object) -> list[object]:
+        """Omit the model's own tensors, which a restore covers, and a list of numbers, which may be a log."""
+        if isinstance(result, torch.nn.Module):
+            result = result.state_dict()
+        elif is_user_module(type(result).__module__, type(self._task)) and hasattr(result, "__dict__"):  # type: ignore[arg-type]
+            result = vars(result)
+        leaves = [x for x in tree_leaves(result) if is_plain_data(x)]
+        if isinstance(result, int | float | np.number | tuple) and not any(map(torch.is_tensor, leaves)):
+            return leaves
+        if not (arrays := [x for x in leaves if isinstance(x, torch.Tensor | np.ndarray)]):
+            return []
+        tensors = (x for half in self._halves for x in (*half.parameters(), *half.buffers()))
+        storages = {x.untyped_storage() for x in tensors if is_plain_data(x)}
+        return [x for x in arrays if not (torch.is_tensor(x) and x.untyped_storage() in storages)]
+
+
+def _is_user_cache(value: Any, task_class: type) -> bool:
+    if type(value) is not functools._lru_cache_wrapper or not is_user_module(value.__module__, task_class):
+        return False
+    codes = iterate_code_objects(getattr(value.__wrapped__, "__code__", None))
+    return not any(_PROCESS_NAMES.intersection(code.co_names) for code in codes)
+
+
+def _get_name(function: object) -> str:
+    return getattr(function, "__qualname__", "")
