@@ -9,7 +9,10 @@ Case `unread_average_is_refused`, found by an independent test of the client che
 **Fix.** `WriteOnlyValue` accepts arithmetic and formatting. For conditions, the check runs every combination of outcomes. Each must give exactly the same outputs and gradient with the same random draws and operators, apart from those that compute a scalar.
 A value that a branch sets, or that is derived from a replaced value, is replaced too.
 
-**Limit.** More than five conditions in a pass, `len(log)` and `int(n)` still count as reads. The check runs a logging branch, which prints `<model check>` for the value.
+A first version still refused `len(log)` and `int(n)`, which must return a number. A refused model is now checked again with `len`, `sum`, `int` and `float` shadowed in the user's modules, so that they return the unknown value.
+Returning two sample numbers instead would have accepted `if int(n) == 1000`.
+
+**Limit.** More than five conditions in a pass, and an iteration over a log, still count as reads. The check runs a logging branch, which prints `<model check>` for the value.
 A branch that only changes a Python number, such as a probability, escapes if that has no effect on the checked pass.
 
 **Test.** tests/client/test_model_check_precision.py.

@@ -8,7 +8,7 @@ Case `padding_embedding_is_refused`, found by an independent test of the client 
 
 **Fix.** It keeps the `padding_idx` row of an `Embedding` or an `EmbeddingBag`, and the zero rows of a frozen one.
 
-**Limit.** The padding row of a plain parameter that is passed to `functional.embedding` is still perturbed.
+A first version still perturbed a plain parameter that the model passes to `functional.embedding`. One more pass now records those calls.
 
 **Test.** tests/client/test_model_check_precision.py.
 

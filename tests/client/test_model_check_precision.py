@@ -70,24 +70,30 @@ def test_rejection_sampling_terminates(start_engine, draw_noise, is_acceptable):
     start_engine(lambda: Layer(add_noise))
 
 
-def build_embedding_layer(**options):
+def build_embedding_layer(is_functional=False, **options):
     def embed_trimmed_rows(layer, inputs):
         lengths = (inputs > 0).sum(1, keepdim=True)
         tokens = (torch.arange(FEATURES) < lengths).long()[:, : lengths.max()]
+        if is_functional:
+            return nn.functional.embedding(tokens, layer.table, options.get("padding_idx")).sum(1)
         return layer.embedding(tokens).sum(1)
 
     table = torch.arange(2.0).outer(torch.ones(FEATURES))
+    if is_functional:
+        return build_layer(embed_trimmed_rows, table=nn.Parameter(table, not options["freeze"]))
     return build_layer(embed_trimmed_rows, embedding=nn.Embedding.from_pretrained(table, **options))
 
 
 @pytest.mark.parametrize("options", [{"freeze": False, "padding_idx": 0}, {"freeze": True}])
-def test_padding_row_that_stays_zero_is_accepted(start_engine, options):
-    start_engine(lambda: build_embedding_layer(**options))
+@pytest.mark.parametrize("is_functional", [False, True])
+def test_padding_row_that_stays_zero_is_accepted(start_engine, options, is_functional):
+    start_engine(lambda: build_embedding_layer(is_functional, **options))
 
 
-def test_padding_row_that_trains_is_refused(start_engine):
+@pytest.mark.parametrize("is_functional", [False, True])
+def test_padding_row_that_trains_is_refused(start_engine, is_functional):
     with pytest.raises(TaskError, match="depends on the other samples"):
-        start_engine(lambda: build_embedding_layer(freeze=False))
+        start_engine(lambda: build_embedding_layer(is_functional, freeze=False))
 
 
 def update_average(layer, inputs):
@@ -111,6 +117,23 @@ def print_progress(layer, inputs):
     layer.epoch = layer.call_count // 1000
     if layer.call_count % 1000 == 0:
         print(f"{layer.call_count:5d} passes in epoch {layer.epoch}: {inputs.mean().item():.3f}")
+
+
+def print_mean(layer, inputs):
+    layer.log.append(inputs.mean().item())
+    if len(layer.log) > 100:
+        layer.log.pop(0)
+    if int(layer.call_count) % 1000 == 0:
+        print(f"{float(sum(layer.log)) / len(layer.log):.3f} in {len(inputs)} rows")
+
+
+def scale_by_length(layer, inputs):
+    layer.log.append(0)
+    return inputs * min(1, 1000 / len(layer.log))
+
+
+def scale_at_one_count(layer, inputs):
+    return 2 * inputs if int(layer.call_count) == 1000 else inputs
 
 
 def scale_in_interval(layer, inputs):
@@ -150,7 +173,7 @@ def build_monitored_layer(prepare):
 
 
 @pytest.mark.parametrize(
-    "prepare", [update_average, update_tensor_average, trim_log, update_maximum, print_progress]
+    "prepare", [update_average, update_tensor_average, trim_log, update_maximum, print_progress, print_mean]
 )
 def test_state_without_an_effect_is_accepted(start_engine, prepare):
     start_engine(lambda: build_monitored_layer(prepare))
@@ -158,8 +181,11 @@ def test_state_without_an_effect_is_accepted(start_engine, prepare):
 
 @pytest.mark.parametrize(
     "prepare",
-    [scale_in_interval, clamp_later, drop_later, switch_mode_later, store_condition, change_buffer_later],
+    [
+        *(scale_in_interval, clamp_later, drop_later, switch_mode_later, store_condition),
+        *(change_buffer_later, scale_by_length, scale_at_one_count),
+    ],
 )
 def test_counter_with_a_later_effect_is_refused(start_engine, prepare):
-    with pytest.raises(TaskError, match=r"keeps state in .*(call_count|epoch)"):
+    with pytest.raises(TaskError, match=r"keeps state in .*(call_count|epoch|log)"):
         start_engine(lambda: build_monitored_layer(prepare))

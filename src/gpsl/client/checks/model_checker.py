@@ -104,6 +104,7 @@ class ModelChecker:
     @contextlib.contextmanager
     def _perturb_weights(self, inputs: Any) -> Iterator[memoryview]:
         """Yield the weights of the block's probes. They stay the initial ones if others fail."""
+        self._probe.record_lookups(inputs)
         weights = self._probe.perturb_weights(self._weights, PERTURBATION_SCALE, 0, False)
         self._probe.reset_state()
         with contextlib.suppress(Exception), torch.no_grad():

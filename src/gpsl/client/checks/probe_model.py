@@ -7,6 +7,8 @@ from typing import Any, NamedTuple
 
 import numpy as np
 import torch
+from torch.nn import functional
+from torch.overrides import TorchFunctionMode
 
 from gpsl.client.checks.model_check import disable_training_mode
 from gpsl.client.passes.client_model import ClientModel
@@ -18,16 +20,38 @@ from gpsl.model.state.mutable_state import MutableState
 MIN_VECTOR_MAGNITUDE = 0.3
 """The magnitude that a bias or a gate is taken to reach in training."""
 
+_Tables = dict[int, tuple[Any, int | None]]
+"""By `id`, each embedding table with its `padding_idx`."""
+
 
 class PassValues(NamedTuple):
     outputs: torch.Tensor
     gradient: torch.Tensor
 
 
+class _EmbeddingLookups(TorchFunctionMode):
+    def __init__(self) -> None:
+        super().__init__()
+        self.tables: _Tables = {}
+
+    def __torch_function__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        if func in (functional.embedding, functional.embedding_bag):  # Both pass their options by keyword.
+            self.tables[id(args[1])] = args[1], kwargs["padding_idx"]
+        return func(*args, **(kwargs or {}))
+
+
 class ProbeModel:
     def __init__(self, model: ClientModel) -> None:
         self.model = model
         self._built_state: MutableState | None = None
+        self._lookups = _EmbeddingLookups()
+
+    def record_lookups(self, inputs: Any) -> None:
+        """Find the tables that the model passes to `functional.embedding`, for `perturb_weights`."""
+        if not has_only_pure_layers(self.model.module):
+            with contextlib.suppress(Exception), torch.no_grad(), self._lookups:  # Training reports it.
+                self.model.run_pass(self.model.initial_weights, inputs)
+            self.reset_state()
 
     def record_state(self, ignored: Iterable[object] = ()) -> MutableState:
         """Return the Python state that a pass can change, apart from the weights that each pass loads."""
@@ -78,7 +102,7 @@ class ProbeModel:
         model, generator = self.model, np.random.default_rng(seed)
         model.codec.load_weights(weights)
         stored_ids = set(map(id, model.module.state_dict(keep_vars=True).values()))
-        padding_rows = _find_padding_rows(model.module)
+        padding_rows = _find_padding_rows(model.module, self._lookups.tables)
         for parameter in model.parameters if is_frozen_kept else model.module.parameters():
             if id(parameter) not in stored_ids:
                 continue
@@ -117,18 +141,16 @@ class ProbeModel:
         return states != (sample_generators(model.device), model.generators.encode_states())
 
 
-def _find_padding_rows(module: torch.nn.Module) -> dict[int, torch.Tensor]:
+def _find_padding_rows(module: torch.nn.Module, tables: _Tables) -> dict[int, torch.Tensor]:
     """Return the indices of the rows that training leaves at 0, by the `id` of each embedding table."""
+    layers = (x for x in module.modules() if isinstance(x, torch.nn.Embedding | torch.nn.EmbeddingBag))
     rows = {}
-    for layer in module.modules():
-        table: Any = layer._parameters.get("weight")
-        if not isinstance(layer, torch.nn.Embedding | torch.nn.EmbeddingBag):
-            continue
+    for table, index in (*tables.values(), *((x._parameters.get("weight"), x.padding_idx) for x in layers)):
         if type(table) is torch.nn.Parameter and table.ndim == 2 and _is_dense_float(table):
             if not table.requires_grad:
                 rows[id(table)] = (table.data == 0).all(dim=1).nonzero().flatten()
-            elif layer.padding_idx is not None:
-                rows[id(table)] = torch.tensor([layer.padding_idx])
+            elif index is not None:
+                rows[id(table)] = torch.tensor([index])
     return rows
 
 

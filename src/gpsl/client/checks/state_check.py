@@ -6,7 +6,7 @@ A cache of frozen weights or of constants passes, and so does a counter or a log
 import contextlib
 import functools
 import io
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import Any
 
 import numpy as np
@@ -15,9 +15,10 @@ from torch.utils._pytree import tree_leaves
 
 from gpsl.client.checks.partition_check import has_other_outputs
 from gpsl.client.checks.probe_model import ProbeModel
-from gpsl.client.checks.write_only_value import Conditions, OperatorTrace, WriteOnlyValue
+from gpsl.client.checks.write_only_value import Conditions, OperatorTrace, WriteOnlyValue, shadow_conversions
 from gpsl.client.passes.row_selection import select_rows
 from gpsl.errors import TaskError
+from gpsl.model.object_kinds import is_module_namespace
 from gpsl.model.randomness import sample_generators
 from gpsl.model.splitting.model_part import list_model_parts
 from gpsl.model.state.mutable_state import MISSING, Change, MappingHolder, MutableState, has_equal_elements
@@ -68,14 +69,21 @@ def check_repeated_changes(probe: ProbeModel, weights: memoryview, inputs: Any) 
     if not (changes := _replace_changing_values(state, conditions)):
         return
 
-    def run_pass() -> Sequence[torch.Tensor]:
-        values = probe.compute_values(weights, inputs, row_gradients)
+    def run_pass(namespaces: Iterable[dict[str, Any]] = ()) -> Sequence[torch.Tensor]:
+        with shadow_conversions(namespaces):
+            values = probe.compute_values(weights, inputs, row_gradients)
         if conditions.count:
             probe.model.check_weights(weights)
         return values
 
     is_read = _depends_on_values(state, changes, conditions, run_pass, expected)
     state.undo_changes()
+    if is_read:  # The shadows come second, because they break a use of `int` or `float` as a type.
+        conditions.reset_outcomes()
+        user_globals = [holder.owner for holder in state.holders if is_module_namespace(holder.owner)]
+        run_shadowed_pass = functools.partial(run_pass, user_globals)
+        is_read = _depends_on_values(state, changes, conditions, run_shadowed_pass, expected)
+        state.undo_changes()
     if is_read:
         paths = sorted({x.path for x in changes if x.after.is_read} or {x.path for x in changes})
         raise TaskError(

@@ -1,5 +1,8 @@
 """Tests whether a counter, an average or a log affects a pass, by replacing it with an unknown value."""
 
+import contextlib
+import functools
+from collections.abc import Callable, Iterable, Iterator
 from typing import Any, NoReturn
 
 import torch
@@ -17,6 +20,9 @@ class Conditions:
     def __init__(self) -> None:
         self._outcomes: list[bool] = []
         self.count = 0
+
+    def reset_outcomes(self) -> None:
+        self._outcomes.clear()
 
     def take_outcome(self) -> bool:
         self.count += 1
@@ -60,6 +66,7 @@ class WriteOnlyValue:
     __radd__ = __rsub__ = __rmul__ = __rtruediv__ = __rpow__ = __neg__ = __abs__ = __round__ = _update
     __getitem__ = add_ = copy_ = detach = item = lerp_ = mul_ = sub_ = _update
     __setitem__ = __delitem__ = add = append = clear = extend = _ignore
+    pop = popleft = _update
     __eq__ = __ne__ = __lt__ = __le__ = __gt__ = __ge__ = _compare
     __contains__ = __iter__ = __len__ = __next__ = _refuse
 
@@ -75,6 +82,25 @@ class WriteOnlyValue:
 
     def __repr__(self) -> str:
         return "<model check>"
+
+
+@contextlib.contextmanager
+def shadow_conversions(namespaces: Iterable[dict[str, Any]]) -> Iterator[None]:
+    """In the code with these globals, let `len` or `int` of a `WriteOnlyValue` be that value.
+
+    The built-in functions must return a number.
+    """
+
+    def convert(function: Callable[..., object], *arguments: object, **options: object) -> object:
+        is_unknown = arguments and type(arguments[0]) is WriteOnlyValue
+        return arguments[0] if is_unknown else function(*arguments, **options)
+
+    with contextlib.ExitStack() as stack:
+        for namespace in namespaces:
+            for function in (x for x in (len, sum, int, float) if x.__name__ not in namespace):
+                namespace[function.__name__] = functools.partial(convert, function)
+                stack.callback(namespace.pop, function.__name__, None)
+        yield
 
 
 class OperatorTrace(TorchDispatchMode):
