@@ -15,7 +15,7 @@ A model in a global variable is shared by all instances, so the leader builds on
 **Failed attempt.** A new instance for every evaluation, without exception, truncated a log that the constructor opens, and would leak a writer's thread each time.
 So an evaluation's instance that holds a file or a thread is returned to its constructor's attributes and kept, provided that its builders return new modules.
 
-**Limit.** An in-place edit of a cached `state_dict` that a builder then copies into new modules is not found: it looks like an unseeded initialization.
+An edit of a cached `state_dict` is [refused too](cached-state-dict-edit-accumulates.md).
 
 **Test.** tests/replica/trainer/test_instances.py.
 

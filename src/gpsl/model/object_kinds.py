@@ -118,6 +118,19 @@ def is_process_local(value: object, task: object) -> bool:
     return False
 
 
+def iterate_referents(root: object) -> Iterator[object]:
+    """Yield all that `root` holds, but not through a class, a Python module or a logger."""
+    values, visited = [root], {id(root)}
+    for value in values:
+        yield value
+        if not (
+            issubclass(type(value), (type, types.ModuleType, logging.Logger)) or is_module_namespace(value)
+        ):
+            referents = {id(x): x for x in gc.get_referents(value) if id(x) not in visited}
+            visited |= referents.keys()
+            values += referents.values()
+
+
 def read_opaque_state(value: Any, depth: int = 0, is_in_iterator: bool = False) -> object:
     """Return a value that changes with the state that `value` keeps outside any attribute, or else None."""
     if isinstance(value, bytearray | array.array):

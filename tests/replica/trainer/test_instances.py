@@ -1,9 +1,10 @@
 """A builder is called once on an instance of the Task, and no check runs in the instance that trains."""
 
-import contextlib
+import functools
 import io
 import os
 
+import numpy as np
 import pytest
 import torch
 from torch import nn
@@ -177,8 +178,59 @@ def test_instance_that_trains_takes_only_the_steps_of_the_run(monkeypatch):
     ]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like an unseeded initialization")
-def test_edit_of_a_cached_state_dict_applies_once(monkeypatch):
-    monkeypatch.setattr(CachedWeightTask, "weight", weight := torch.ones_like(build_network()[4].weight))
-    with contextlib.suppress(TrainerFailedError):
-        assert start_run(CachedWeightTask).get_weights()["server.4.weight"].equal(torch.full_like(weight, 4))
+def test_edit_of_a_shared_tensor_is_refused(monkeypatch):
+    monkeypatch.setattr(CachedWeightTask, "weight", torch.ones_like(build_network()[4].weight))
+    with pytest.raises(TrainerFailedError, match=r"changes CachedWeightTask\.weight again"):
+        start_run(CachedWeightTask)
+
+
+@functools.cache
+def load_pretrained_state():
+    return {key: torch.ones_like(tensor) for key, tensor in build_network()[4].state_dict().items()}
+
+
+class CachedStateTask(SlicingTask):
+    def build_server_model(self):
+        state = load_pretrained_state()
+        if self.config["edit"] == "in_place":
+            state["weight"] *= 4
+        elif self.config["edit"] == "assignment":
+            state["weight"] = 4 * state["weight"]
+        else:
+            state = state | {"bias": torch.tensor(np.random.default_rng().random(len(state["bias"])))}
+        self.network[4].load_state_dict(state)
+        return super().build_server_model()
+
+
+@pytest.mark.parametrize("edit", ["in_place", "assignment"])
+def test_edit_of_a_cached_state_dict_is_refused(edit):
+    load_pretrained_state.cache_clear()
+    with pytest.raises(TrainerFailedError, match=r"changes a cached result\.weight again"):
+        start_run(CachedStateTask, edit=edit)
+
+
+def test_unseeded_initialization_beside_a_cached_state_dict_is_accepted():
+    load_pretrained_state.cache_clear()
+    assert start_run(CachedStateTask, edit="unseeded").get_weights()["server.4.weight"].eq(1).all()
+
+
+class LateLogTask(BatchSizeTask):
+    step_count = 0
+
+    def compute_loss(self, outputs, labels):
+        if self.step_count == 0:
+            self.log_file = open(self.config["path"], "a", buffering=1)  # noqa: SIM115
+        self.step_count += 1
+        self.log_file.write(f"{self.step_count}\n")
+        return super().compute_loss(outputs, labels)
+
+
+def test_new_leader_opens_the_log_of_the_first_step_in_another_instance(monkeypatch, tmp_path):
+    monkeypatch.setattr(torch.nn, "batch_sizes", [], raising=False)
+    run = start_run(LateLogTask, path=str(path := tmp_path / "log"))
+    run.train_window(run.batches[:2])
+    torch.nn.batch_sizes.clear()
+    fail_over(run)
+    assert id(run.trainer._engine.model.task) not in dict(torch.nn.batch_sizes)
+    run.train_window(run.batches[2:3])
+    assert path.read_text().endswith("\n3\n")

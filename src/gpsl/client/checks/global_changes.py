@@ -5,11 +5,14 @@ import io
 from collections.abc import Iterator
 
 from gpsl.client.shared_task import get_task_modules
-from gpsl.model.state.mutable_state import MISSING, Change, MappingHolder, MutableState
+from gpsl.model.state.mutable_state import (
+    MAX_RESTORED_ARRAY_BYTES,
+    MISSING,
+    Change,
+    MappingHolder,
+    MutableState,
+)
 from gpsl.model.task import Task
-
-MAX_RESTORED_ARRAY_BYTES = 2**28
-"""Each array up to this size is copied for the duration of the block."""
 
 
 @contextlib.contextmanager

@@ -30,6 +30,8 @@ from gpsl.model.task import Task
 
 MAX_ARRAY_BYTES = 2**16
 """A larger tensor or array holds samples or weights, so only its replacement is found."""
+MAX_RESTORED_ARRAY_BYTES = 2**28
+"""The limit while another instance of the Task is constructed."""
 MAX_SHARED_RESULTS = 4
 """A function with more cached results has some for each caller."""
 MISSING: Any = object()

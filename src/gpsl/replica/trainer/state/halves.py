@@ -19,6 +19,7 @@ from gpsl.model.loading import (
     build_client_model,
     build_server_model,
     find_shared_tensor,
+    load_task,
 )
 from gpsl.model.private_generators import PrivateGenerators
 from gpsl.model.randomness import preserve_generators, seed_generators
@@ -219,11 +220,29 @@ class SplitModel:
     def prepare_restore(
         self, trees: dict[str, Any], pipeline: PipelineSettings, total_steps: int, layout: Layout
     ) -> None:
-        """Return to the initial attributes and optimizers, but with the log files that `trees` relies on."""
-        if not all(self._reset_objects(trees, pipeline, total_steps)):
-            optimizers = [half.optimizer for half in (self.server, self.client) if half.optimizer]
-            create_local_objects(self.task, self.server.model, optimizers, layout, self.device)
+        """Return to the initial attributes and optimizers, but with the log files that `trees` relies on.
+
+        Another instance opens those, in a step on zeros.
+        """
+        if all(self._reset_objects(trees, pipeline, total_steps)):
+            return
+        with self.task_state.preserve_state_dict(), self._generators.preserve_states():
+            other = SplitModel(load_task(self.task._run_settings), self._seed, self.device)
+            other.reset_optimizers(pipeline, total_steps)
+            own_ids = {i for _, store in self.stores for i in store.list_mutable_ids()}
+            other_ids = {i for _, store in other.stores for i in store.list_mutable_ids()}
+            other_ids = (other_ids | set(other._list_addresses().values())) - own_ids
+            other._create_local_objects(layout)
+        for (_, store), (_, other_store) in zip(self.stores, other.stores, strict=True):
+            store.adopt_local_objects(other_store, other_ids)
+            other_store.reset_attributes()  # Otherwise its finalizer could close them.
+        if not all(self._reset_objects(trees, pipeline, total_steps)):  # One refers to its own instance.
+            self._create_local_objects(layout)
             self._reset_objects(trees, pipeline, total_steps)
+
+    def _create_local_objects(self, layout: Layout) -> None:
+        optimizers = [half.optimizer for half in (self.server, self.client) if half.optimizer]
+        create_local_objects(self.task, self.server.model, optimizers, layout, self.device)
 
     def _reset_objects(
         self, trees: dict[str, Any], pipeline: PipelineSettings, total_steps: int

@@ -3,11 +3,14 @@
 A builder may change a module that the constructor has created, so it is called once on an instance.
 """
 
+import numpy as np
 import torch
 
 from gpsl.errors import TaskError
 from gpsl.model.loading import load_task
+from gpsl.model.object_kinds import is_module_namespace
 from gpsl.model.state.codec import encode_tree
+from gpsl.model.state.mutable_state import MAX_RESTORED_ARRAY_BYTES, Change, MutableState, has_equal_elements
 from gpsl.replica.trainer.state.halves import SplitModel
 from gpsl.settings import RunSettings
 
@@ -30,16 +33,39 @@ def replace_model(model: SplitModel, settings: RunSettings) -> SplitModel:
     successor = build_next_model(model, settings)
     addresses = {_get_address(tensor) for tensor in _list_tensors(model).values()} - {0}
     shared = {name: x for name, x in _list_tensors(successor).items() if _get_address(x) in addresses}
-    if not (shared or any(_count_global_hooks().values())):
+    if not (shared or any(_count_global_hooks().values())) and _has_equal_tensors(model, successor):
         return successor
-    expected = _describe_model(successor, shared)
-    successor = build_next_model(successor, settings)
-    for name, _ in sorted(_describe_model(successor, shared).items() - expected.items()):
+    successor.task_state.variables.reset_attributes()
+    state = MutableState(task_class := type(model.task), MAX_RESTORED_ARRAY_BYTES)
+    state.add_roots({task_class.__name__: task_class})
+    state.add_cached_results()
+    previous, expected = successor, _describe_model(successor, shared)
+    successor = build_next_model(previous, settings)
+    names = sorted(name for name, _ in _describe_model(successor, shared).items() - expected.items())
+    if not (names or _has_equal_tensors(previous, successor)):  # An unseeded draw also differs.
+        names = [change.path for change in state.list_changes() if _is_array_edit(change)]
+    if names:
         raise TaskError(
-            f"each instance of the Task changes {name} again, which all instances of a process share; "
-            "construct the model in __init__ or in its builder, and register hooks on its modules"
+            f"each instance of the Task changes {names[0]} again, which all instances of a process share; "
+            "construct the model in __init__ or in its builder, register hooks on its modules, and clone "
+            "a cached tensor before an edit"
         )
     return successor
+
+
+def _has_equal_tensors(model: SplitModel, other_model: SplitModel) -> bool:
+    tensors, others = _list_tensors(model), _list_tensors(other_model)
+    return tensors.keys() == others.keys() and all(
+        has_equal_elements(tensor, others[name]) for name, tensor in tensors.items() if _get_address(tensor)
+    )
+
+
+def _is_array_edit(change: Change) -> bool:
+    """A variable that gets a new array may only refer to the latest instance's."""
+    owner, kinds = change.holder.owner, {type(change.before), type(change.after)}
+    is_variable = isinstance(owner, type) or is_module_namespace(owner)
+    is_array = kinds in ({torch.Tensor}, {np.ndarray})
+    return is_array and not is_variable and not has_equal_elements(change.before, change.after)
 
 
 def _get_halves(model: SplitModel) -> torch.nn.Module:
