@@ -7,11 +7,16 @@ import pytest
 import torch
 from torch import nn
 
+from gpsl.client.passes.engine import ClientEngine
 from gpsl.errors import TaskError
+from gpsl.settings import RunSettings, TrainingSettings
 from tests.client import test_client_engine as models
 from tests.client.test_client_engine import INPUTS, Layer
 from tests.client.test_model_values import MIXING_MODELS, build_layer, normalize_squeezed_rows
-from tests.training.tasks import FEATURES
+from tests.model.task_files import unload_modules, write_files
+from tests.replica.trainer.test_trainer import SplitRun
+from tests.training.reference import assert_weights_close
+from tests.training.tasks import CUT, FEATURES, VARIANTS, Variant
 
 start_engine = models.start_engine
 
@@ -127,6 +132,27 @@ def print_mean(layer, inputs):
         print(f"{float(sum(layer.log)) / len(layer.log):.3f} in {len(inputs)} rows")
 
 
+def print_statistics(layer, inputs):
+    outputs = inputs.tanh()
+    if layer.call_count % 100 == 0:
+        print(outputs.flatten().abs().mean().item(), (outputs.detach() <= 0).float().mean())
+    return outputs
+
+
+def assert_finite_inputs(layer, inputs):
+    if layer.call_count < 10:
+        assert torch.isfinite(inputs).all()
+
+
+def clamp_outliers_later(layer, inputs):
+    return inputs.clamp(max=1e3) if layer.call_count > 1000 and (inputs > 1e3).any() else inputs
+
+
+def shift_by_statistic_later(layer, inputs):
+    offset = (inputs - 1e3).relu().max() if layer.call_count > 1000 else inputs.new_zeros(())
+    return inputs + offset
+
+
 def scale_by_length(layer, inputs):
     layer.log.append(0)
     return inputs * min(1, 1000 / len(layer.log))
@@ -173,7 +199,11 @@ def build_monitored_layer(prepare):
 
 
 @pytest.mark.parametrize(
-    "prepare", [update_average, update_tensor_average, trim_log, update_maximum, print_progress, print_mean]
+    "prepare",
+    [
+        *(update_average, update_tensor_average, trim_log, update_maximum),
+        *(print_progress, print_mean, print_statistics, assert_finite_inputs),
+    ],
 )
 def test_state_without_an_effect_is_accepted(start_engine, prepare):
     start_engine(lambda: build_monitored_layer(prepare))
@@ -184,8 +214,72 @@ def test_state_without_an_effect_is_accepted(start_engine, prepare):
     [
         *(scale_in_interval, clamp_later, drop_later, switch_mode_later, store_condition),
         *(change_buffer_later, scale_by_length, scale_at_one_count),
+        *(clamp_outliers_later, shift_by_statistic_later),
     ],
 )
 def test_counter_with_a_later_effect_is_refused(start_engine, prepare):
     with pytest.raises(TaskError, match=r"keeps state in .*(call_count|epoch|log)"):
         start_engine(lambda: build_monitored_layer(prepare))
+
+
+@pytest.mark.parametrize("convert", [torch.jit.script, lambda model: torch.jit.trace(model, INPUTS)])
+def test_torchscript_client_half_trains(monkeypatch, convert):
+    def build_model():
+        return nn.Sequential(nn.Linear(FEATURES, CUT), nn.Tanh())
+
+    weights = []
+    for build in (build_model, lambda: convert(build_model())):
+        monkeypatch.setitem(VARIANTS, "custom", Variant(build))
+        run = SplitRun({"variant": "custom"})
+        run.engine.check_model(INPUTS[[0, 1]], INPUTS[[0, 2]])
+        weights.append(run.train_windows())
+    assert_weights_close(*weights, 1e-6)
+
+
+def project_randomly(layer, inputs):
+    if layer.matrix is None:
+        layer.matrix = torch.randn(FEATURES, FEATURES)
+    return inputs @ layer.matrix
+
+
+@pytest.mark.parametrize("validates_first", [False, True])
+def test_constant_that_the_first_pass_draws_is_equal_on_all_clients(start_engine, validates_first):
+    outputs = set()
+    for key in ((0, 0, 0), (7, 3, 1)):
+        engine, _ = start_engine(
+            lambda: nn.Sequential(nn.Dropout(), build_layer(project_randomly, matrix=None))
+        )
+        if not (validates_first and key[0]):
+            engine.run_forward(engine._initial_weights, INPUTS[:3], key)
+        outputs.add(bytes(engine.run_validation(engine._initial_weights, INPUTS[:2])))
+    assert len(outputs) == 1
+
+
+LAZY_IMPORT_FILES = {
+    "lazy_registry.py": "FUNCTIONS, NAMES = {}, []",
+    "lazy_functions.py": "from lazy_registry import *\nFUNCTIONS['absolute'] = abs\nNAMES.append('absolute')",
+    "lazy_task.py": """
+from torch import nn
+from lazy_registry import FUNCTIONS, NAMES
+from tests.training.tasks import CUT, FEATURES, ConfigurableTask
+
+class Stem(nn.Linear):
+    def forward(self, inputs):
+        import lazy_functions
+        return FUNCTIONS[NAMES[0]](super().forward(inputs))
+
+class LazyTask(ConfigurableTask):
+    def build_client_model(self):
+        return Stem(FEATURES, CUT)
+""",
+}
+
+
+def test_checks_keep_what_an_import_in_the_first_pass_registers(tmp_path, monkeypatch, request):
+    write_files(tmp_path, LAZY_IMPORT_FILES)
+    monkeypatch.syspath_prepend(tmp_path)
+    request.addfinalizer(lambda: unload_modules(tmp_path))
+    engine = ClientEngine(RunSettings(TrainingSettings(task="lazy_task:LazyTask")), torch.device("cpu"))
+    engine.measure_layout(INPUTS, torch.zeros(len(INPUTS)))
+    engine.check_model(INPUTS[[0, 1]], INPUTS[[0, 2]])
+    assert engine.run_forward(engine._initial_weights, INPUTS, (0, 0, 0))

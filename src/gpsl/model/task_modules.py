@@ -10,10 +10,12 @@ import inspect
 import os
 import sys
 import traceback
+import weakref
 from collections.abc import Iterator
 from importlib.machinery import SourceFileLoader
 from pathlib import Path
 from types import CodeType, FrameType, ModuleType
+from typing import Protocol
 
 from gpsl.errors import TaskRuleError
 from gpsl.model.task_code import SourceFile, TaskCode, is_task_file, read_task_code
@@ -22,6 +24,11 @@ from gpsl.settings import split_task_name
 from gpsl.source_code import UNCOMPARED_DIGEST, hash_file
 
 _get_library_code = SourceFileLoader.get_code
+_execute_library_module = SourceFileLoader.exec_module
+
+
+class ImportObserver(Protocol):
+    def enclose_import(self) -> contextlib.AbstractContextManager[None]: ...
 
 
 class TaskModules:
@@ -39,6 +46,8 @@ class TaskModules:
         self._accesses = FileAccesses()
         self._import_directories: set[Path] = set()
         """The entries of `sys.path` that may hold the user's modules."""
+        self.import_observers = weakref.WeakSet[ImportObserver]()
+        """They enclose each import of a Task's module that a method makes."""
 
     def get_write_count(self, path: Path) -> int:
         return self._accesses.get_write_count(path)
@@ -51,6 +60,7 @@ class TaskModules:
         self._import_directories = {Path(os.path.abspath(entry)) for entry in sys.path}
         # Unlike a finder in `sys.meta_path`, this also covers `importlib.util.spec_from_file_location`.
         SourceFileLoader.get_code = lambda loader, name: self._compile_module(loader, name)  # type: ignore[arg-type, assignment, method-assign]
+        SourceFileLoader.exec_module = lambda loader, module: self._execute_module(loader, module)  # type: ignore[arg-type, assignment, method-assign]
         try:
             with self._accesses.record_accesses(module_name) as accesses:
                 module = importlib.import_module(module_name)
@@ -112,6 +122,14 @@ class TaskModules:
         except OSError:
             return True
         return read_task_code(self._module_name, files).digest != self._codes[self._module_name].digest
+
+    def _execute_module(self, loader: SourceFileLoader, module: ModuleType) -> None:
+        with contextlib.ExitStack() as stack:
+            for observer in (
+                list(self.import_observers) if Path(loader.path).absolute() in self._files else ()
+            ):
+                stack.enter_context(observer.enclose_import())
+            _execute_library_module(loader, module)
 
     def _compile_module(self, loader: SourceFileLoader, module_name: str) -> CodeType | None:
         path = Path(loader.path).absolute()

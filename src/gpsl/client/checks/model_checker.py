@@ -24,7 +24,7 @@ from gpsl.client.checks.model_check import (
 )
 from gpsl.client.checks.partition_check import check_partitions
 from gpsl.client.checks.probe_model import ProbeModel
-from gpsl.client.checks.state_check import check_first_pass, check_repeated_changes
+from gpsl.client.checks.state_check import check_first_pass, check_repeated_changes, has_random_cache
 from gpsl.client.passes.client_model import ClientModel
 from gpsl.client.passes.graph_retention import is_graph_reusable, measure_graph_bytes
 from gpsl.client.passes.pass_cache import ChunkKey, count_input_bytes
@@ -48,6 +48,8 @@ class ModelChecker:
         self._pair: Any = None
         """Two collated samples, for the checks on committed weights."""
         self._weights_checksum = b""
+        self.warm_up_inputs: Any = None
+        """See `ClientModel`."""
 
     @property
     def duplicates_single_row(self) -> bool:
@@ -74,6 +76,8 @@ class ModelChecker:
                 run_pass = functools.partial(self._model.run_pass, weights)
                 check_backward_independence(run_pass, self._model.parameters, inputs, other_inputs)
             check_repeated_changes(self._probe, weights, inputs)
+            if not self._is_pure and has_random_cache(self._probe, weights, inputs):
+                self.warm_up_inputs = inputs
             if pair is not None:
                 later_weights = self._probe.perturb_weights(weights, PERTURBATION_SCALE, 1, True)
                 check_first_pass(self._probe, weights, later_weights, pair)

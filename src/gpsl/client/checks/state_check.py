@@ -13,9 +13,10 @@ import numpy as np
 import torch
 from torch.utils._pytree import tree_leaves
 
+from gpsl.client.checks.operator_trace import Location, OperatorTrace
 from gpsl.client.checks.partition_check import has_other_outputs
 from gpsl.client.checks.probe_model import ProbeModel
-from gpsl.client.checks.write_only_value import Conditions, OperatorTrace, WriteOnlyValue, shadow_conversions
+from gpsl.client.checks.write_only_value import Conditions, WriteOnlyValue, shadow_conversions
 from gpsl.client.passes.row_selection import select_rows
 from gpsl.errors import TaskError
 from gpsl.model.object_kinds import is_module_namespace
@@ -54,6 +55,20 @@ def check_first_pass(probe: ProbeModel, weights: memoryview, later_weights: memo
             )
 
 
+def has_random_cache(probe: ProbeModel, weights: memoryview, inputs: Any) -> bool:
+    """Return whether the first pass draws random numbers that later passes use."""
+    outputs = []
+    try:
+        for key in ((0, 0, 0), (1, 1, 0)):
+            probe.reset_state()
+            with torch.no_grad():
+                probe.model.run_pass(weights, inputs, key)
+                outputs.append(probe.model.run_pass(weights, inputs).clone())
+    except Exception:  # Training reports it.
+        return False
+    return not has_equal_elements(*outputs)
+
+
 def check_repeated_changes(probe: ProbeModel, weights: memoryview, inputs: Any) -> None:
     """No pass may depend on a value that every pass changes, even if it has no effect yet."""
     probe.reset_state()
@@ -79,7 +94,7 @@ def check_repeated_changes(probe: ProbeModel, weights: memoryview, inputs: Any) 
     is_read = _depends_on_values(state, changes, conditions, run_pass, expected)
     state.undo_changes()
     if is_read:  # The shadows come second, because they break a use of `int` or `float` as a type.
-        conditions.reset_outcomes()
+        conditions.outcomes.clear()
         user_globals = [holder.owner for holder in state.holders if is_module_namespace(holder.owner)]
         run_shadowed_pass = functools.partial(run_pass, user_globals)
         is_read = _depends_on_values(state, changes, conditions, run_shadowed_pass, expected)
@@ -121,22 +136,38 @@ def _depends_on_values(
         changes.extend(x._replace(after=WriteOnlyValue(conditions)) for x in derived)
         return bool(derived)
 
+    def trace_pass(inverted_test: Location | None = None) -> tuple[OperatorTrace, object]:
+        """Also return the operators and the random state, or None for other values."""
+        replace_values()
+        with (trace := OperatorTrace(inverted_test)):
+            values = run_pass()
+        description = trace.list_live_calls(), sample_generators(torch.device("cpu"))
+        return trace, description if all(map(has_equal_elements, expected, values)) else None
+
     with contextlib.suppress(Exception):
         while True:
             replace_values()
             if _has_other_values(run_pass, expected):
                 return True
             has_derived_values, has_branches = replace_derived_values(), conditions.count > 0
-            traces = []
+            traces, tests = [], []
             while has_branches:
-                replace_values()
-                with (trace := OperatorTrace()):
-                    values = run_pass()
-                traces.append((trace.calls, sample_generators(torch.device("cpu"))))
-                if traces[-1] != traces[0] or not all(map(has_equal_elements, expected, values)):
+                trace, description = trace_pass()
+                traces.append(description)
+                if description is None or description != traces[0]:
                     return True
+                tests.append((list(conditions.outcomes), trace.tests))
                 has_derived_values |= replace_derived_values()
                 has_branches = conditions.select_next_combination()
+            # A test of a tensor that only some branches make may hide an effect. An assertion has none.
+            for outcomes, locations in tests:
+                for location in locations - set.intersection(*(x for _, x in tests)):
+                    conditions.outcomes = list(outcomes)
+                    with contextlib.suppress(AssertionError, ValueError, RuntimeError, FloatingPointError):
+                        if trace_pass(location)[1] != traces[0]:
+                            return True
+                        has_derived_values |= replace_derived_values()
+            conditions.outcomes = []
             if not has_derived_values:
                 return False
     return True

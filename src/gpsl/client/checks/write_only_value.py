@@ -5,11 +5,6 @@ import functools
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any, NoReturn
 
-import torch
-from torch._ops import OpOverload
-from torch.utils._python_dispatch import TorchDispatchMode
-from torch.utils._pytree import tree_leaves
-
 MAX_CONDITION_COUNT = 5
 """In one pass. Each combination of their outcomes takes a pass."""
 
@@ -18,26 +13,23 @@ class Conditions:
     """The outcomes of one pass's conditions on unknown values. Successive passes take every combination."""
 
     def __init__(self) -> None:
-        self._outcomes: list[bool] = []
+        self.outcomes: list[bool] = []
         self.count = 0
-
-    def reset_outcomes(self) -> None:
-        self._outcomes.clear()
 
     def take_outcome(self) -> bool:
         self.count += 1
         if self.count > MAX_CONDITION_COUNT:
             raise TypeError(f"the pass has more than {MAX_CONDITION_COUNT} conditions on changing values")
-        if self.count > len(self._outcomes):
-            self._outcomes.append(False)
-        return self._outcomes[self.count - 1]
+        if self.count > len(self.outcomes):
+            self.outcomes.append(False)
+        return self.outcomes[self.count - 1]
 
     def select_next_combination(self) -> bool:
         """Return False after the last one."""
         self.count = 0
-        while self._outcomes:
-            if not self._outcomes.pop():
-                self._outcomes.append(True)
+        while self.outcomes:
+            if not self.outcomes.pop():
+                self.outcomes.append(True)
                 return True
         return False
 
@@ -101,25 +93,3 @@ def shadow_conversions(namespaces: Iterable[dict[str, Any]]) -> Iterator[None]:
                 namespace[function.__name__] = functools.partial(convert, function)
                 stack.callback(namespace.pop, function.__name__, None)
         yield
-
-
-class OperatorTrace(TorchDispatchMode):
-    """Records the operators and their numbers, except those that compute one statistic for a log.
-
-    A branch such as a clamp may change no value of the checked samples.
-    """
-
-    def __init__(self) -> None:
-        super().__init__()  # type: ignore[no-untyped-call]
-        self.calls: list[object] = []
-
-    def __torch_dispatch__(
-        self, func: OpOverload, types: Any, args: tuple[Any, ...] = (), kwargs: dict[str, Any] | None = None
-    ) -> Any:
-        result = func(*args, **(kwargs or {}))
-        tensors = [x for x in tree_leaves(result) if isinstance(x, torch.Tensor)]
-        if func is not torch.ops.aten.detach.default and any(
-            x.ndim or x.dtype is torch.bool for x in tensors
-        ):
-            self.calls.append((func, [x for x in tree_leaves((args, kwargs)) if isinstance(x, int | float)]))
-        return result

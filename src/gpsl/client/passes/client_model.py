@@ -26,10 +26,17 @@ class ClientModel:
         self.generators = PrivateGenerators(self.module)
         self.duplicates_single_row = False
         """Set for a model that needs two rows, as one that calls `squeeze()` does."""
+        self.warm_up_inputs: Any = None
+        """Set for a model that draws a constant in its first pass, which must have one key on all clients."""
+        self._warm_clients: set[int] = set()
+        """Each simulated client may have its own cache."""
 
     def run_pass(self, weights: memoryview, inputs: Any, key: ChunkKey | None = (0, 0, 0)) -> torch.Tensor:
         """If `key` is None, the random generators are not seeded."""
         self.codec.load_weights(weights)
+        if self.warm_up_inputs is not None and key and key[1] not in self._warm_clients:
+            self._run_warm_up_pass()
+            self._warm_clients.add(key[1])
         return self.run_loaded_pass(inputs, key)
 
     def run_loaded_pass(self, inputs: Any, key: ChunkKey | None) -> torch.Tensor:
@@ -45,6 +52,8 @@ class ClientModel:
     def run_evaluation_pass(self, weights: memoryview, inputs: Any) -> torch.Tensor:
         """`eval()` follows the loading of the weights, because it may merge adapters or fill a cache."""
         self.codec.load_weights(weights)
+        if self.warm_up_inputs is not None:
+            self._run_warm_up_pass()
         self.module.eval()
         try:
             with torch.no_grad():
@@ -60,6 +69,10 @@ class ClientModel:
     def check_weights(self, weights: memoryview) -> None:
         if name := self.codec.find_changed_tensor(weights):
             raise build_mutation_error(name)
+
+    def _run_warm_up_pass(self) -> None:
+        with torch.no_grad():
+            self.run_loaded_pass(self.warm_up_inputs, (0, 0, 0))
 
     def _copy_to_device(self, inputs: Any) -> Any:
         """Copy even on the CPU: an in-place first layer must not change the inputs of the backward pass."""

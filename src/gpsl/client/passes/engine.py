@@ -198,6 +198,7 @@ class ClientEngine:
             with self._builder_directory, undo_global_changes(self.task, self._model):
                 check_split_model(self.settings, other_inputs)
         self._half.duplicates_single_row = self._checker.duplicates_single_row
+        self._half.warm_up_inputs = self._checker.warm_up_inputs
         with apply_changes(self._checker_changes):
             self._graph_bytes_per_input_byte = self._checker.measure_graph_ratio(inputs, other_inputs)
         self.is_model_checked = True

@@ -4,6 +4,7 @@ The search follows containers, attributes, closures and the global variables of 
 shallow copies, and the content of small tensors and arrays. It misses the state of an extension's object.
 """
 
+import contextlib
 import functools
 import gc
 import operator
@@ -27,6 +28,7 @@ from gpsl.model.private_generators import iterate_code_names
 from gpsl.model.splitting.model_part import Cut
 from gpsl.model.state.namespaces import ObjectAttributes
 from gpsl.model.task import Task
+from gpsl.model.task_modules import TASK_MODULES
 
 MAX_ARRAY_BYTES = 2**16
 """A larger tensor or array holds samples or weights, so only its replacement is found."""
@@ -147,6 +149,22 @@ class MutableState:
         self._visited: dict[int, object] = {}
         self._caches: list[Any] = []
         self._named_globals: dict[int, MappingHolder] = {}
+        TASK_MODULES.import_observers.add(self)
+
+    @contextlib.contextmanager
+    def enclose_import(self) -> Iterator[None]:
+        """Accept the block's changes, such as a registry's entries. Python runs a module only once."""
+        earlier = {(change.holder, change.key): change.after for change in self.list_changes()}
+        yield
+        for holder, key, before, after in self.list_changes():
+            previous = earlier.get((holder, key), before)
+            if not isinstance(holder, MappingHolder):
+                if previous is before or (isinstance(after, list) and len(after) != len(previous)):
+                    holder.content = after
+            elif after is not previous:
+                holder.content[key] = after
+                if after is MISSING:
+                    del holder.content[key]
 
     def add_roots(self, roots: dict[str, object], ignored: Iterable[object] = ()) -> None:
         """Record the present content of what `roots` reach, but not through an object of `ignored`."""
