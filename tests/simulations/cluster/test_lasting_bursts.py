@@ -28,24 +28,14 @@ def test_lasting_burst_times_out_no_client(monkeypatch, seed):
             return wire.RowFailure(request.request_id, "LookupError", len(UNREADABLE_SAMPLES))
         return build_part(worker, request, ranks)
 
-    class Injector(NoFaultInjector):
-        def __init__(self, simulation):
-            super().__init__(simulation)
-            self._corrupt_samples()
-
     monkeypatch.setattr(HashWorker, "_build_part", build_part_or_fail)
-    scenario = build_store_scenario(seed, 10**6 * (seed % 2), epochs=2)
-    cluster = ClusterSettings(departure_timeout_s=3.0, max_drop_fraction=0.5)
-    scenario = replace(
-        scenario,
-        runs=[RunSettings(scenario.runs[0].training, cluster)],
-        sample_counts=SAMPLE_COUNTS,
-        initial_client_count=len(SAMPLE_COUNTS),
-        unreadable_samples=UNREADABLE_SAMPLES,
-        has_validation=False,
-    )
-    with finish_client_layers(block_rows=(1, 2, 16)[seed % 3]):
-        run = run_scenario(seed, scenario, Injector).history.run
+    options = {
+        "seed": seed,
+        "store_bytes": 10**6 * (seed % 2),
+        "epochs": 2,
+        "block_rows": (1, 2, 16)[seed % 3],
+    }
+    run = run_with_burst(3.0, 0.5, fault_duration=16.0, **options).history.run
     assert failures and not run.ever_departed_clients
     assert run.reference.step_count == -(-2 * (sum(SAMPLE_COUNTS) - len(UNREADABLE_SAMPLES)) // 4)
 
@@ -63,17 +53,26 @@ def report_bursts(monkeypatch):
     monkeypatch.setattr(HashWorker, "_build_part", build_part_or_fail)
 
 
-def run_with_burst(timeout_s, max_drop_fraction, on_tick):
+def run_with_burst(
+    timeout_s,
+    max_drop_fraction,
+    on_tick=None,
+    seed=0,
+    store_bytes=10**6,
+    epochs=1,
+    block_rows=2,
+    fault_duration=100.0,
+):
     """Call `on_tick` with the simulation each second."""
 
     class Injector(NoFaultInjector):
         def __init__(self, simulation):
             super().__init__(simulation)
             self._corrupt_samples()
-            for time in range(1, 100):
+            for time in range(1, 100) if on_tick else ():
                 self._scheduler.schedule(time, on_tick, simulation)
 
-    scenario = build_store_scenario(0, 10**6)
+    scenario = build_store_scenario(seed, store_bytes, epochs=epochs)
     cluster = ClusterSettings(departure_timeout_s=timeout_s, max_drop_fraction=max_drop_fraction)
     scenario = replace(
         scenario,
@@ -82,10 +81,10 @@ def run_with_burst(timeout_s, max_drop_fraction, on_tick):
         initial_client_count=len(SAMPLE_COUNTS),
         unreadable_samples=UNREADABLE_SAMPLES,
         has_validation=False,
-        fault_duration=100.0,
+        fault_duration=fault_duration,
     )
-    with finish_client_layers(block_rows=2):
-        return run_scenario(0, scenario, Injector)
+    with finish_client_layers(block_rows):
+        return run_scenario(seed, scenario, Injector)
 
 
 def test_single_unreadable_sample_is_dropped_after_a_burst_that_the_guard_held(monkeypatch):

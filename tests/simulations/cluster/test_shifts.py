@@ -17,12 +17,12 @@ from tests.simulations.cluster.worker import HashWorker
 FIRST_CLIENT_LEAVES = [[(0, 90)], [(95, 1000)], [(95, 1000)]]
 
 
-@pytest.mark.parametrize("max_steps", [None, 8])
+@pytest.mark.parametrize("max_steps", [None, 5])
 def test_client_that_reports_first_may_have_nearly_all_samples(monkeypatch, max_steps):
-    monkeypatch.setattr(test_offline_clients, "SAMPLE_COUNTS", [900, 3, 3])
+    monkeypatch.setattr(test_offline_clients, "SAMPLE_COUNTS", [990, 3, 3])
     options = {"max_steps": max_steps} if max_steps else {}
-    simulation, _ = run_timetable(FIRST_CLIENT_LEAVES, batch_size=256, epochs=3, **options)
-    assert simulation.history.run.reference.step_count == (max_steps or 11)
+    simulation, _ = run_timetable(FIRST_CLIENT_LEAVES, batch_size=512, epochs=3, **options)
+    assert simulation.history.run.reference.step_count == (max_steps or 6)
 
 
 @pytest.mark.parametrize("fault", ["error", "wrong row", "wrong shape"])
