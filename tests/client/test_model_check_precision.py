@@ -283,3 +283,8 @@ def test_checks_keep_what_an_import_in_the_first_pass_registers(tmp_path, monkey
     engine.measure_layout(INPUTS, torch.zeros(len(INPUTS)))
     engine.check_model(INPUTS[[0, 1]], INPUTS[[0, 2]])
     assert engine.run_forward(engine._initial_weights, INPUTS, (0, 0, 0))
+
+
+def test_checks_keep_the_name_of_a_module_whose_layer_reads_a_class_name(start_engine):
+    start_engine(lambda: Layer(lambda layer, inputs: inputs if type(layer).__name__ else None))
+    assert "__name__" in globals()

@@ -263,9 +263,10 @@ class MutableState:
                 )
                 self.holders.append(holder)
             assert holder.names is not None
-            for name in set(iterate_code_names(function.__code__)) - holder.names:
+            names = {name for name in iterate_code_names(function.__code__) if not name.startswith("__")}
+            for name in names - holder.names:
                 holder.names.add(name)
-                if name in namespace and not name.startswith("__"):
+                if name in namespace:
                     holder.content[name] = namespace[name]
                     yield name, namespace[name]
 
