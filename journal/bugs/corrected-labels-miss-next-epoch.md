@@ -6,8 +6,10 @@ Case `corrected_labels_miss_next_epoch`, found by an independent test of the cli
 
 **Cause.** The leader kept each answer until the round was complete, however long that took.
 
-**Fix.** When the round is complete, the leader repeats the requests whose answers are older than 2 s. A client loads its dataset again if its labels file has changed, or if it has waited for 10 s and ten times
+**Fix.** When the round is complete, the leader repeats the requests whose answers are older than 2 s, or than the retry of a client that had failed. A client loads its dataset again if its labels file has changed, or if it has waited for 10 s and ten times
 the load's duration. Further confirmations need answers older than the recheck interval, and an epoch has at most three.
+
+**Failed attempt.** With only the age of 2 s, the case failed in 1 of 12 runs: the other client's retry can come sooner.
 
 **Rejected.** A notice from the client at its next heartbeat: it can arrive after the last answer has opened the epoch.
 

@@ -5,6 +5,8 @@ from dataclasses import replace
 import pytest
 from msgspec.structs import replace as replace_settings
 
+from gpsl.errors import DataError
+from gpsl.replica.coordinator.epoch import opener
 from gpsl.replica.coordinator.step.seals import Seals
 from gpsl.replica.coordinator.step.window_state import WindowState
 from gpsl.sampling import build_sample_order
@@ -65,14 +67,23 @@ def test_sample_that_is_deleted_while_its_window_waits_is_dropped(monkeypatch, s
     assert deleted_samples[0] not in run.used_samples and run.dropped_count == 1 and run.is_finished
 
 
-def test_epoch_has_the_samples_that_a_client_adds_while_its_inventory_waits(monkeypatch):
-    injectors, take_inventory, counts = [], HashWorker.take_inventory, []
+@pytest.mark.parametrize("has_problem", [False, True])
+def test_epoch_has_the_samples_that_a_client_adds_while_its_inventory_waits(monkeypatch, has_problem):
+    """Another client is slow, or fails once and retries within `MAX_UNCONFIRMED_AGE_S`."""
+    injectors, take_inventory, counts, failing_clients = [], HashWorker.take_inventory, [], []
 
     def add_samples_after_inventory(worker, request):
+        if worker._client in failing_clients:
+            failing_clients.clear()
+            raise DataError("the labels file is missing")
         inventory = take_inventory(worker, request)
         if request.epoch == 1 and not counts:
             other = next(client for client in injectors[0].clients if client is not worker._client)
-            injectors[0]._pause_client(other, 20.0)
+            if has_problem:
+                monkeypatch.setattr(opener, "MAX_UNCONFIRMED_AGE_S", 3600.0)
+                failing_clients.append(other)
+            else:
+                injectors[0]._pause_client(other, 20.0)
             worker._client.sample_count += 8
             counts.extend(client.sample_count for client in injectors[0].clients)
         return inventory

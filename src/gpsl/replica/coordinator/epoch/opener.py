@@ -1,6 +1,7 @@
 """Opens the next epoch: runs an inventory round, and before the first epoch initializes the run."""
 
 import logging
+import math
 from collections import Counter
 from collections.abc import Callable
 from typing import NamedTuple
@@ -69,6 +70,8 @@ class EpochOpener:
         self._blocked_at: float | None = None
         self._needs_recount = False
         self._answer_times: dict[int, float] = {}
+        self._retried_at = -math.inf
+        """When a round last asked a client again that had failed. All earlier answers have waited for it."""
         self._confirmation_counts: Counter[int] = Counter()
         """By epoch."""
         self._publisher = WeightsPublisher(proposer, prepared, environment)
@@ -134,6 +137,12 @@ class EpochOpener:
         if not (client in self._run.departures or self._awaits_recorded_inventory(client)):
             self.recorder.repeat_request(client)
         self.requests.handle_session_opened(client)
+        if (
+            self.inventory
+            and client in self.inventory.missing_clients
+            and client in self._membership.problems
+        ):
+            self._retried_at = self._environment.get_time()
         if is_new_process:
             self.requests.discard_answer(client)
         if self.inventory:
@@ -238,11 +247,12 @@ class EpochOpener:
         if isinstance(inventory, RecordedRound) or self._blocked_at or count >= MAX_CONFIRMATION_COUNT:
             return False
         interval_s = get_recheck_interval_s(self._run.settings.cluster.departure_timeout_s)
-        min_time = self._environment.get_time() - (interval_s if count else MAX_UNCONFIRMED_AGE_S)
+        now = self._environment.get_time()
+        min_time = now - interval_s if count else max(now - MAX_UNCONFIRMED_AGE_S, self._retried_at)
         clients = [
             client
             for client in sorted(inventory.inventories)
-            if client in self._sessions and self._answer_times[client] < min_time
+            if client in self._sessions and self._answer_times.get(client, -math.inf) < min_time
         ]
         self._confirmation_counts[epoch] += bool(clients or not count)
         for client in clients:
