@@ -54,6 +54,7 @@ class History:
         """The waits for permanently failed clients that a raised timeout or a continuation has added.
         The key admits two for each client and epoch, so a loop of departures cannot extend a deadline."""
         self.unreadable_report_times = {}
+        self._last_training_run = None
         """When each client has last sent `UnreadableSamples`."""
         self._simulation = simulation
         self._cluster = simulation.cluster
@@ -192,11 +193,17 @@ class History:
             case api.ContinueRun():
                 is_committed = self.run.continuation_count > int(request.request_id.split(b":")[-1])
             case api.ChangeSettings():
-                command = commands.ChangeSettings(request.values, request_id=request.request_id)
                 start_count = sum(isinstance(c, commands.StartRun | commands.ReopenRun) for c in new_commands)
-                is_committed = command in new_commands or any(
+                runs = list(self.runs.values())[-1 - start_count :]  # Current during the request.
+                if self._last_training_run and any(run.is_evaluation and run.is_finished for run in runs):
+                    runs.append(self._last_training_run)  # It is suspended, and gets the settings.
+                is_committed = any(
+                    commands.ChangeSettings(request.values, is_suspended, request_id=request.request_id)
+                    in new_commands
+                    for is_suspended in (False, True)
+                ) or any(
                     all(getattr(run.cluster_settings, key) == value for key, value in request.values.items())
-                    for run in list(self.runs.values())[-1 - start_count :]  # Current during the request.
+                    for run in runs
                 )
             case api.StopRun():
                 is_committed = any(run.is_finished for run in self.runs.values())
@@ -239,10 +246,15 @@ class History:
                     run.earlier_max_sample_counts = self.run.get_known_counts()
                     self._coverage["second runs"] += 1
                 self.runs[command.run_id] = run
+                if not command.settings.is_evaluation:
+                    self._last_training_run = run
                 self.requested_run_count += command.predecessor is None
             case commands.ReopenRun():
                 self._check_replaced_run(may_reopen=False)
                 self.runs[command.run_id] = self.runs.pop(command.run_id)
+            case commands.ChangeSettings(is_for_suspended_run=True):
+                require(self.run.is_finished, f"{command} skips an evaluation in progress")
+                self._last_training_run.check_command(command, entry)
             case _:
                 self.run.check_command(command, entry)
         for departure in command.departures if isinstance(command, commands.DepartClients) else ():
