@@ -1,6 +1,7 @@
 """The head draw of `InventoryRound`."""
 
 import itertools
+from unittest.mock import MagicMock
 
 import numpy as np
 import pytest
@@ -73,3 +74,13 @@ def test_client_that_reconnects_after_its_timeout_is_awaited_once_more():
         inventory.timed_out_clients.add(1)
         inventory.handle_session_opened(1)
         assert inventory.get_awaited_clients() == awaited_clients
+
+
+def test_client_that_answers_while_it_is_dropped_is_asked_again_after_its_readmission():
+    run = RunState(b"run", RunSettings(TrainingSettings(BATCH_SIZE)), 1, None, None, b"run")
+    sessions = MagicMock()
+    inventory, answer = InventoryRound(1, run, None, [0], sessions, 0.0), Inventory(1, 6, b"", (), None)
+    inventory.set_candidates([])
+    assert not inventory.add_inventory(0, answer)
+    inventory.set_candidates([0])
+    assert sessions.send_request.call_count == 2 and inventory.add_inventory(0, answer)

@@ -91,7 +91,10 @@ class InventoryRound:
 
     def add_inventory(self, client: int, inventory: Inventory) -> bool:
         """Keep a valid answer to this round. Return whether it was one."""
-        if client not in self.missing_clients or not self._requests.add_answer(client, inventory):
+        if not self._requests.add_answer(client, inventory):
+            return False
+        if client not in self.missing_clients:
+            self._requests.discard_answer(client)  # If it becomes a candidate again, it needs a new request.
             return False
         self._accept_answer(client, inventory)
         return True
