@@ -6,7 +6,7 @@ Case: `accept_loss_fails_outside_hours`. Found by the independent history check.
 
 **Cause.** Each tick outside the hours cleared the hold.
 
-**Fix.** It stays until one of its clients connects or departs. A leader that is elected outside the hours still shows it only from the next period on.
+**Fix.** It stays until one of its clients connects or departs. A hold for a shorter list or unreadable samples, which the first fix missed, stays until the hours begin. A leader that is elected outside the hours still shows it only from the next period on.
 
 **Cost.** None.
 

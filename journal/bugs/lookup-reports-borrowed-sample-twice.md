@@ -6,7 +6,7 @@ Case: `lookup_reports_borrowed_sample_twice`, `lookup_reports_second_use_of_borr
 
 **Fix.** If the first list shows the use, those positions of a later list do not count.
 
-**Failed attempt.** Requiring the position in the later list. A client often gets no report while that epoch is open, so an equal id suffices.
+**Failed attempt.** Requiring the position in the later list. A client often gets no report while that epoch is open, so an equal id suffices. Without ids it does not, so every later report now has the new order.
 
 **Cost.** None.
 

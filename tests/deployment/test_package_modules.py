@@ -11,7 +11,8 @@ from gpsl.model.package_imports import check_hidden_modules
 
 SCRIPT = """
 from gpsl.deployment.packages.archive import encode_archive, install_temporarily
-files = {"study.py": b"import helper", "helper.py": b"import sched", "sched.py": b"X = 1", "profile.py": b""}
+files = {"study.py": b"import sys; sys.path.append('lib'); import helper", "lib/helper.py": b"import sched"}
+files |= {"sched.py": b"X = 1", "profile.py": b""}
 with install_temporarily(encode_archive(files), "study:Task"):
     import cProfile, study
     print(study.helper.sched.X)

@@ -119,7 +119,9 @@ class _SampleProgress:
         parts = (
             part for report in self._reports for part in (report.passed_positions, *report.replaced_positions)
         )
-        positions = {self._find_position(part.allocation) for part in parts if part} - {-1}
+        positions = {
+            self._find_position(p.allocation) for p in (*parts, *self._reports[-1].dropped_positions) if p
+        } - {-1}
         return max(positions) < stop if positions else default
 
     @functools.cached_property

@@ -114,6 +114,7 @@ def run_reissue(
         "3. Stop all replicas, replace their bundles, and start them on the same state directories.",
         "4. Replace each client's bundle, and restart it on the same state directory.",
         "5. With the new operator's bundle, check `gpsl clients list`, and run `gpsl run resume`.",
+        "   Runs with a Task package need `gpsl run sign-task` first.",
     )
 
 

@@ -100,8 +100,12 @@ class ClusterState(msgspec.Struct):
                 return Effects(tuple(self._delete_sample_results()))
             case commands.RestoreRevocations():
                 self._restore_revocations(command.revocations)
+                for client in command.revoked_clients:
+                    self.clients[client].serials = []
                 for client, serial in command.readmissions:
-                    self.clients[client].serials.append(serial)
+                    entry = self.clients[client]
+                    entry.serials.append(serial)
+                    entry.last_serial, entry.revocation_digest = serial, b""
                     self._lift_drop(client)
             case commands.RevokeCertificates():
                 self._revoke_serials(command.client, command.serials, payload)
@@ -178,6 +182,10 @@ class ClusterState(msgspec.Struct):
             return self.clients
         preview = ClusterState(clients=copy.deepcopy(self.clients), revocations=list(self.revocations))
         preview._restore_revocations(revocations)
+        replacements = preview._find_unopposed_replacements()
+        for entry, previewed in zip(self.clients, preview.clients, strict=True):
+            if not _resolve_serials(entry.serials, replacements):
+                previewed.serials = []
         for client, serial in self.find_lost_readmissions(revocations):
             preview.clients[client].serials.append(serial)
         return preview.clients
@@ -187,9 +195,9 @@ class ClusterState(msgspec.Struct):
 
         A readmission has amended the client's last revocation. One without an amendment is more recent.
         """
-        revocations = [*self.revocations, *lost]
-        before, after = self.find_replacements(), ClusterState(revocations=revocations).find_replacements()
-        amended_digests = {b"", *(item.entry_digest for item in revocations if item.remaining_serials)}
+        merged = ClusterState(revocations=[*self.revocations, *lost])
+        before, after = self._find_unopposed_replacements(), merged._find_unopposed_replacements()
+        amended_digests = {b"", *(item.entry_digest for item in merged.revocations if item.remaining_serials)}
         return [
             (client, serial)
             for client, entry in enumerate(self.clients)
@@ -197,6 +205,12 @@ class ClusterState(msgspec.Struct):
             for serial in _resolve_serials([entry.last_serial], after)
             if serial not in _resolve_serials([entry.last_serial], before)
         ]
+
+    def _find_unopposed_replacements(self) -> dict[int, list[int]]:
+        """If one history has renewed a certificate, and another has revoked its client, the latter wins."""
+        amended = {(item.entry_digest, item.serials) for item in self.revocations if item.remaining_serials}
+        final = (item for item in self.revocations if (item.entry_digest, item.serials) not in amended)
+        return self.find_replacements() | {serial: [] for item in final for serial in item.serials}
 
     def encode_snapshot(self) -> bytes:
         return msgspec.msgpack.encode(self, enc_hook=_encode_array)
@@ -364,6 +378,7 @@ class ClusterState(msgspec.Struct):
             commands.Revocation(revocation.entry_digest, revocation.serials, (serial,))
             for revocation in self.revocations
             if not serials.isdisjoint(revocation.serials)
+            or revocation.entry_digest == entry.revocation_digest
         )
         if entry.revocation_digest not in (b"", *(item.entry_digest for item in self.revocations)):
             # That entry was for a revoked client, so it has left no revocation to amend.

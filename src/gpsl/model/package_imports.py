@@ -1,6 +1,6 @@
 """Makes a delivered package's files win over the modules that a host has installed.
 
-A file with a standard module's name wins only if the Task imports it, since libraries need the standard one.
+A file with a standard name wins only if the package imports it, since libraries need the standard module.
 """
 
 import os
@@ -11,7 +11,7 @@ from pathlib import Path
 from types import ModuleType
 
 from gpsl.errors import TaskRuleError
-from gpsl.model.task_code import is_task_file, list_top_level_imports
+from gpsl.model.task_code import is_task_file, list_directory_imports, list_top_level_imports
 
 
 class PackageFinder:
@@ -21,7 +21,7 @@ class PackageFinder:
         self._directory = directory
         names = {path.name.removesuffix(".py") for path in directory.iterdir()} & sys.stdlib_module_names
         imported_names = list_top_level_imports(directory, task_module_name) if names else set()
-        self._unused_standard_names = names - imported_names
+        self._unused_standard_names = names and names - imported_names - list_directory_imports(directory)
         self._used_standard_names = names & imported_names
 
     def check_imported_modules(self, missing_name: str) -> None:

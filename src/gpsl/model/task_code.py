@@ -102,6 +102,17 @@ def list_top_level_imports(directory: Path, task_module_name: str) -> set[str]:
     return set(map(_get_package, names))
 
 
+def list_directory_imports(directory: Path) -> set[str]:
+    """Return the top-level names that any file in `directory` imports, other than its own."""
+    return {
+        package
+        for path in directory.rglob("*.py")
+        if path.is_file()
+        for package in map(_get_package, _list_imported_names(SourceFile("file", path, path.read_bytes())))
+        if package != path.relative_to(directory).parts[0].removesuffix(".py")
+    }
+
+
 def _read_source_file(module_name: str, spec: ModuleSpec) -> SourceFile | None:
     """Return None if the file cannot be read. The loader of `spec` also reads from a zip archive."""
     loader: Any = spec.loader

@@ -120,6 +120,35 @@ def test_restore_keeps_a_readmission_unless_the_operator_revokes_again(revocatio
     assert restored.state.clients[-1].serials == expected
 
 
+def register_client(*requests):
+    replica = Replica()
+    for replica.now, request in enumerate([api.RegisterClients([("West", 2)]), *requests]):
+        replica.send_request(request)
+    return replica
+
+
+@pytest.mark.parametrize("are_reported_together", [False, True])
+def test_renewal_of_another_history_does_not_undo_a_revocation(are_reported_together):
+    renewed = register_client(api.RegisterClients([("West", 3)], revokes_others=True)).state.revocations
+    revoked, restored = register_client(api.RevokeClient("West")).state.revocations, register_client()
+    for report in [revoked + renewed] if are_reported_together else [revoked, renewed]:
+        send_event(restored, local.RevocationsReported(report))
+    assert restored.state.clients[-1].serials == []
+
+
+def test_readmission_survives_a_second_restore():
+    requests = [api.RevokeClient("West"), api.RegisterClients([("West", 3)])]
+    report = local.RevocationsReported(register_client(*requests).state.revocations)
+    latest, restored = register_client(requests[0]), register_client(requests[0])
+    for replica in (latest, restored):
+        send_event(replica, report)
+        replica.now = 10
+        replica.send_request(api.RevokeClient("West"))
+    latest.send_request(api.RegisterClients([("West", 4)]))
+    send_event(restored, local.RevocationsReported(latest.state.revocations))
+    assert restored.state.clients[-1].serials == [4]
+
+
 def test_renewal_after_the_restore_replaces_a_certificate_from_a_late_report():
     replica = Replica()
     for serial in (2, 4):

@@ -1,7 +1,11 @@
 """What a leader knows about absent clients outlasts a failed trial, and the end of the hours."""
 
+from datetime import UTC, datetime
+from unittest.mock import Mock
+
 from gpsl.protocol import client_messages as wire
 from gpsl.replica.coordinator.abandonment import plan_successor
+from gpsl.replica.coordinator.membership.drop_guard import GuardedLoss
 from tests.replica.coordinator.test_operator_requests import Replica
 
 
@@ -32,3 +36,15 @@ def test_hold_lasts_through_the_off_hours_until_its_client_is_back():
     leader.sessions.open_session(0, 0)
     leader.membership.suspend_timeouts(401)
     assert leader.membership.guarded_loss is None
+
+
+def test_hold_of_an_opening_is_shown_outside_the_hours():
+    replica = Replica()
+    replica.start_run()
+    leader = replica.coordinator.leadership.run_leader
+    leader.opener.guarded_loss = GuardedLoss("a shorter list", missing_sample_counts={0: 90})
+    for start in (datetime(2100, 1, 1, tzinfo=UTC), None):
+        leader._hours = Mock(find_next_start=lambda _, start=start: start)
+        leader._apply_training_hours()
+        loss = replica.coordinator.get_status().leader.guarded_loss
+        assert (loss and loss.missing_sample_counts) == (start and {"North": 90})

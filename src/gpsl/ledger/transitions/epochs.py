@@ -74,6 +74,8 @@ def reopen_epoch(run: RunState, command: commands.ReopenEpoch) -> None:
         passed = run.get_passed_positions(client)
         if allocation and passed and passed.allocation.digest != allocation.digest:
             run.replaced_positions.setdefault(client, []).append(passed)
+            # An empty range keeps the new order in every later report, for the client's lookup.
+            run.dropped_positions.setdefault(client, []).append(commands.PositionRange(allocation, 0, 0))
     for sets in run.void_positions.values():  # The new sampler has no void slots.
         sets[:] = [entry for entry in sets if entry.allocation.epoch != previous.index]
     _set_epoch(run, previous.index, command.merge_allocations(previous.allocations))

@@ -21,6 +21,7 @@ from gpsl.replica.coordinator.evaluation import Evaluation, find_unevaluated_che
 from gpsl.replica.coordinator.membership.admissions import Admissions
 from gpsl.replica.coordinator.membership.deferrals import Deferrals
 from gpsl.replica.coordinator.membership.departures import Membership
+from gpsl.replica.coordinator.membership.drop_guard import GuardedLoss
 from gpsl.replica.coordinator.membership.gateway_updates import MembershipFeed
 from gpsl.replica.coordinator.membership.sample_reports import SampleReports
 from gpsl.replica.coordinator.membership.session_arbiter import SessionArbiter
@@ -96,6 +97,8 @@ class RunLeader:
         self._hours = TrainingHours(run.settings.cluster.training_hours, run.settings.cluster.time_zone)
         self.resumes_at = self._hours.find_next_start(environment.get_wall_time())
         """Set outside the training hours."""
+        self.suspended_losses: list[GuardedLoss] = []
+        """The holds that the end of the hours has interrupted. The operator may still accept them."""
         self._accepted_returns = run.accepts_returns
         self.speed_meter = SpeedMeter()
         self.changes = RowChanges(run, proposer, self, environment.get_time)
@@ -346,8 +349,12 @@ class RunLeader:
 
     def _apply_training_hours(self) -> None:
         self.resumes_at = self._hours.find_next_start(self.environment.get_wall_time())
+        losses = filter(None, (self.opener.guarded_loss, *self.reports.get_guarded_losses()))
+        self.suspended_losses += [loss for loss in losses if not loss.sealed_attempt]
         if self.resumes_at:
             self.discard_speculation()
+        else:
+            self.suspended_losses = []
         if self.evaluation:
             self.evaluation.set_suspended(bool(self.resumes_at))
 

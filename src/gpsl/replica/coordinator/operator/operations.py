@@ -236,7 +236,7 @@ def _propose_settings(request: api.ChangeSettings, run: RunState, operator: str,
     values = check_cluster_changes({"cluster": request.values})
     change = commands.ChangeSettings(values, run is not proposer.proposed.run, request_id=request.request_id)
     cluster = change.update_settings(run.settings).cluster
-    if values.keys() & {"training_hours", "time_zone"}:
+    if values.get("training_hours") or "time_zone" in values:
         check_hours(cluster.training_hours, cluster.time_zone)
     if cluster != run.settings.cluster:
         proposer.propose(change, operator=operator)
@@ -290,6 +290,7 @@ def _accept_loss(request: api.AcceptLoss, operator: str, proposer: Proposer, run
     run, inventory, loss = proposer.proposed.run, run_leader.opener.inventory, request.loss
     assert run
     absent_clients = _find_clients(proposer, loss.absent_clients)
+    run_leader.suspended_losses = []
     run_leader.changes.discard_sealed_windows(loss.sealed_attempt, operator)
     _discard_sealed_windows(absent_clients, operator, proposer, run_leader)
     missing_sample_counts = {

@@ -84,6 +84,7 @@ def build_leader_status(state: ClusterState, leader: RunLeader, has_validation: 
         leader.changes.seals.guarded_loss,
         leader.membership.guarded_loss,
         leader.opener.guarded_loss,
+        *leader.suspended_losses,
         *leader.reports.get_guarded_losses(),
     ]
     guarded_losses = sorted(filter(None, losses), key=lambda loss: not loss.sealed_attempt)
