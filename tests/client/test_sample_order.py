@@ -4,6 +4,7 @@ import errno
 import itertools
 import random
 import shutil
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -13,7 +14,9 @@ from torch.utils.data import ConcatDataset, Subset
 
 from gpsl import split_dataset
 from gpsl.client.datasets import order_proofs
+from gpsl.client.datasets.row_fingerprints import RowFingerprints
 from gpsl.client.datasets.row_reader import RowReader
+from gpsl.client.datasets.sample_keys import SlowDatasetError
 from gpsl.client.datasets.sample_list import SampleListChangedError
 from gpsl.errors import DataError
 from tests.client.test_sample_identity import (
@@ -135,8 +138,13 @@ def test_client_without_its_state_continues_only_with_parts_in_the_same_order(tm
         assert read_numbers(start_parts_worker(tmp_path, [0, 2, 1]), allocation, range(64)) == expected
 
 
+@pytest.mark.parametrize("uses_fingerprints", [False, True])
 @pytest.mark.parametrize("seed", range(8))
-def test_client_without_its_state_refuses_any_exchange_of_two_rows(tmp_path, monkeypatch, seed):
+def test_client_without_its_state_refuses_any_exchange_of_two_rows(
+    tmp_path, monkeypatch, seed, uses_fingerprints
+):
+    if not uses_fingerprints:
+        monkeypatch.setattr(RowFingerprints, "compute_input_keys", Mock(side_effect=SlowDatasetError))
     monkeypatch.setattr(order_proofs, "MAX_DURATION_S", float("inf"))
     monkeypatch.setattr(order_proofs, "TIMEOUT_FRACTION", float("inf"))
     generator, numbers = random.Random(seed), list(range(ROW_COUNT - 30 * (seed % 2)))
@@ -172,12 +180,17 @@ def test_changed_sample_is_accepted_after_the_use_log_was_rebuilt(tmp_path, offs
     assert read_numbers(start_worker(tmp_path, **methods), allocation, range(ROW_COUNT)) == expected
 
 
-def test_transient_read_errors_neither_abort_nor_change_a_pass_over_all_rows(tmp_path, monkeypatch):
+@pytest.mark.parametrize("uses_fingerprints", [False, True])
+def test_transient_read_errors_neither_abort_nor_change_a_pass_over_all_rows(
+    tmp_path, monkeypatch, uses_fingerprints
+):
+    if not uses_fingerprints:
+        monkeypatch.setattr(RowFingerprints, "compute_input_keys", Mock(side_effect=SlowDatasetError))
     monkeypatch.setattr(order_proofs, "MAX_DURATION_S", float("inf"))
     monkeypatch.setattr(order_proofs, "TIMEOUT_FRACTION", float("inf"))
 
     def load_rows(reader, rows, *keys):
-        if keys in {("order proof",), ("fingerprint",)} and len(rows) > 1 and next(failures):
+        if keys in {("order proof",), ("fingerprint",), ("key",)} and len(rows) > 1 and next(failures):
             raise OSError(errno.ETIMEDOUT, "Connection timed out")
         return original_load_rows(reader, rows, *keys)
 
@@ -188,6 +201,7 @@ def test_transient_read_errors_neither_abort_nor_change_a_pass_over_all_rows(tmp
     failures = itertools.cycle([True, True, False])
     allocation = open_epoch(start_table_worker(tmp_path, numbers), 0)
     assert allocation.content_probes == expected
+    assert order_proofs.decode_proof(allocation).uses_fingerprints == uses_fingerprints
     delete_state(tmp_path)
     assert len(get_numbers(request_rows(start_table_worker(tmp_path, numbers), allocation, [0]))) == 1
     delete_state(tmp_path)

@@ -17,7 +17,9 @@ from gpsl.client.connection.protocol import Computation, WindowJob
 from gpsl.client.datasets.boundary_samples import BorrowedSamples
 from gpsl.client.datasets.dataset_source import DatasetSource
 from gpsl.client.datasets.inventory import InventoryTaker
+from gpsl.client.datasets.load_scopes import LoadScopes
 from gpsl.client.datasets.open_epochs import OpenEpochs
+from gpsl.client.datasets.sample_order import get_orders_directory
 from gpsl.client.datasets.unreadable_samples import (
     discard_failed_datasets,
     identify_request,
@@ -92,6 +94,7 @@ class ClientWorker:
         syncs_records: bool = True,
         on_load: Callable[[float], None] | None = None,
         allows_row_storage: bool = True,
+        is_within_hours: Callable[[], bool] = lambda: True,
     ) -> None:
         self._run_directory = run_directory = records_directory / announcement.run_id.hex()
         run_directory.mkdir(parents=True, exist_ok=True)
@@ -109,7 +112,12 @@ class ClientWorker:
         self._sealed_labels = SealedLabels(run_directory)
         self._sealed_gradients = SealedGradients(state_directory, announcement.run_id, announcement.code_key)
         self._engine = engine
-        self._source = DatasetSource(engine, context, announcement.client_index, on_load=on_load)
+        scopes = LoadScopes(
+            get_orders_directory(state_directory, announcement.run_id), announcement.code_key, is_within_hours
+        )
+        self._source = DatasetSource(
+            engine, context, announcement.client_index, on_load=on_load, scopes=scopes
+        )
         self._splits = SplitStore(self._source, state_directory, run_directory, salt, syncs_records)
         self._epochs = OpenEpochs(
             self._source, self._splits, state_directory, announcement.run_id, salt, syncs_records
@@ -146,14 +154,16 @@ class ClientWorker:
 
     def take_inventory(self, request: wire.InventoryRequest) -> wire.Inventory:
         self._epochs.update_labels()
-        inventory = self._inventory.take_inventory(request, max(self.chain.link_count - 1, 0))
+        with self._source.scopes.open_scope(request.epoch, "inventory"):
+            inventory = self._inventory.take_inventory(request, max(self.chain.link_count - 1, 0))
         if self._engine.settings.is_evaluation and not inventory.sample_count:
             return replace(inventory, layout=self._validation.get_layout())
         return inventory
 
     def check_allocation(self, allocation: Allocation) -> None:
         self._epochs.update_labels()
-        self._epochs.check_allocation(allocation)
+        with self._source.scopes.open_scope(allocation.epoch, "allocation"):
+            self._epochs.check_allocation(allocation)
 
     def record_invalidated_range(self, invalidated_range: InvalidatedWindowRange) -> None:
         self._restore_records()

@@ -25,6 +25,7 @@ import msgspec
 
 from gpsl.client.connection.chain import ClientChain
 from gpsl.client.connection.uploads import UploadQueue
+from gpsl.client.datasets.interruption import HoursEndedError
 from gpsl.client.datasets.sample_errors import describe_kind, iterate_causes
 from gpsl.client.datasets.sample_list import SampleListChangedError
 from gpsl.client.package_confirmations import PackageConfirmations, UnconfirmedPackageError
@@ -188,6 +189,10 @@ class ClientProtocol:
         self._is_within_hours = True
         self._has_failed = False
 
+    @property
+    def is_leaving(self) -> bool:
+        return self._is_leaving
+
     def announce_departure(self) -> None:
         """Leave the run. `has_left` becomes true when the departure has committed."""
         self._is_leaving = True
@@ -274,6 +279,8 @@ class ClientProtocol:
                     self._join_leader(replica, self._announcements[replica])
             elif replica == self.leader and self._worker:
                 self._handle_request(self._worker, message)
+        except HoursEndedError:
+            self.set_availability(False)
         except (GpslError, OSError) as error:
             self._handle_failure(error)
             if isinstance(message, wire.ChainUpdate | ChainProof | wire.RowsWithdrawn):
@@ -589,6 +596,8 @@ class ClientProtocol:
             except StopIteration as result:
                 if result.value:
                     self._send_reply(result.value, priority, is_paced, omitted_rows)
+            except HoursEndedError:
+                self.set_availability(False)
             except (GpslError, OSError) as error:
                 self._handle_failure(error)
 

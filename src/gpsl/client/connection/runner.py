@@ -67,6 +67,7 @@ MIN_RETRY_DELAY_S = 0.1
 MAX_RETRY_DELAY_S = 4.0
 MIN_UPLOAD_BACKLOG_BYTES = 2**18
 BACKLOG_POLL_INTERVAL_S = 0.01
+HOURS_CHECK_INTERVAL_S = 1.0
 
 _decoder = msgspec.msgpack.Decoder(wire.GatewayMessage)
 
@@ -196,6 +197,7 @@ class ClientRunner:
         """Set when the departure that `protocol.announce_departure` asked for has committed."""
         self._config = config
         self._hours = config.policy.parse_hours()
+        self._next_hours_check_at = 0.0
         self._task_digest = ""
         """The digest of the imported Task code, for `Hello`."""
         self._resources = resources
@@ -309,6 +311,7 @@ class ClientRunner:
                 ),
             ),
             config.policy.allows_row_storage,
+            is_within_hours=self._may_load_samples,
         )
         if self._worker:
             worker.adopt_datasets(self._worker)
@@ -429,6 +432,13 @@ class ClientRunner:
         finally:
             del self._links[replica]
             self.protocol.handle_disconnected(replica)
+
+    def _may_load_samples(self) -> bool:
+        """A worker asks before each sample while it blocks the event loop, and thus `_apply_hours`."""
+        if (now := time.monotonic()) < self._next_hours_check_at:
+            return True
+        self._next_hours_check_at = now + HOURS_CHECK_INTERVAL_S
+        return self.protocol.is_leaving or self._hours.find_next_start(time.time()) is None
 
     def _apply_hours(self) -> None:
         self.protocol.set_availability(self._hours.find_next_start(time.time()) is None)

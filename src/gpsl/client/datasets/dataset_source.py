@@ -10,6 +10,8 @@ from typing import Any
 
 from torch.utils.data import Dataset
 
+from gpsl.client.datasets.load_scopes import LoadScopes
+from gpsl.client.datasets.row_fingerprints import RowFingerprints
 from gpsl.client.datasets.row_reader import RowReader, convert_base_exception
 from gpsl.client.datasets.sample_search import compute_signature
 from gpsl.client.passes.engine import ClientEngine
@@ -29,6 +31,7 @@ class DatasetSource:
     """Receives the duration in seconds of each call of a dataset method that returns."""
     has_former_split: bool = False
     """Whether the client keeps a split of 0.5.0, even if a later release has started the run."""
+    scopes: LoadScopes = dataclasses.field(default_factory=LoadScopes)
     _is_validation_random: bool = False
     """Whether `load_validation_dataset` itself has drawn random numbers."""
     _deterministic_epoch: int | None = None
@@ -155,6 +158,11 @@ class DatasetSource:
                 return self.engine.task.load_validation_dataset(self.context)
         except (SystemExit, asyncio.CancelledError) as error:
             raise convert_base_exception(error) from error
+
+    def open_fingerprints(self, reader: RowReader, is_validation: bool = False) -> RowFingerprints:
+        """`reader` has the validation dataset, or the training dataset that was loaded last."""
+        name = f"{'validation' if is_validation else 'training'}-{self.engine.last_loaded_epoch}"
+        return self.scopes.open_fingerprints(reader, name, self.call_count)
 
     def get_sample_ids(self, dataset: Dataset[Any]) -> Sequence[str] | None:
         with self._report_duration(), self.engine.server_values.forbid_changes("get_sample_ids"):

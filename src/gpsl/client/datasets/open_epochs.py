@@ -144,7 +144,7 @@ class OpenEpochs:
         self.source, self.splits, self.salt, self._is_synced = source, splits, salt, is_synced
         self.lists_directory = state_directory / SAMPLE_LISTS_DIRECTORY_NAME
         self._logs_directory = state_directory / USE_LOGS_DIRECTORY_NAME / run_id.hex()
-        self.orders = SampleOrders(state_directory, run_id, salt)
+        self.orders = SampleOrders(state_directory, run_id, salt, source.open_fingerprints)
         self.data_by_epoch: dict[int, EpochData] = {}
         self.unreadable_heads: dict[tuple[int, bytes], dict[int, bool]] = {}
         """The head candidates that may be unreadable, by epoch, list digest and index. The value is True if
@@ -250,8 +250,10 @@ class OpenEpochs:
     def open_allocation(self, allocation: Allocation) -> EpochData:
         """Return the data of `allocation`, which is not necessarily selected."""
         epoch = allocation.epoch
-        data = self.data_by_epoch.get(epoch) or self.load_epoch(epoch)
-        if data.allocation != allocation:
+        if (data := self.data_by_epoch.get(epoch)) and data.allocation == allocation:
+            return data
+        with self.source.scopes.open_scope(epoch, "allocation"):
+            data = data or self.load_epoch(epoch)
             try:
                 self._apply_allocation(self.select_epoch(data), allocation)
             except (DataError, SampleListChangedError):

@@ -10,6 +10,7 @@ import torch
 from torch.utils._pytree import tree_map_only
 from torch.utils.data import Dataset, Subset, TensorDataset, default_collate
 
+from gpsl.client.datasets.interruption import INTERRUPTION_CHECK
 from gpsl.client.passes.engine import ClientEngine
 from gpsl.errors import TaskError
 from gpsl.model.loading import convert_task_errors, describe_exception
@@ -62,6 +63,8 @@ class RowReader:
         """Return collated inputs and labels. `keys` determine the random state of augmentations."""
         if rows.min() < 0:
             raise LookupError("the sample is no longer in the dataset")
+        if check_interruption := INTERRUPTION_CHECK.get():
+            check_interruption()
         self._seed_generators(keys)
         try:
             with self.engine.server_values.watch_sample_load():
@@ -96,11 +99,19 @@ class RowReader:
         if not self._has_load_batch:
             if type(dataset) is TensorDataset and all(map(_is_plain_tensor, dataset.tensors)):
                 return [tensor[torch.from_numpy(rows.astype("int64"))] for tensor in dataset.tensors]
-            return default_collate([dataset[row] for row in rows.tolist()])
+            return default_collate([dataset[row] for row in _iterate_interruptibly(rows.tolist())])
         batch = dataset.load_batch(rows)  # It may reuse buffers.
         if type(batch) is tuple and len(batch) == 2 and type(batch[0]) is type(batch[1]) is torch.Tensor:
             return batch[0].clone(), batch[1].clone()  # `tree_map_only` costs more than these copies.
         return tree_map_only(torch.Tensor, torch.clone, batch)
+
+
+def _iterate_interruptibly(rows: list[int]) -> Iterator[int]:
+    check_interruption = INTERRUPTION_CHECK.get()
+    for row in rows:
+        if check_interruption:
+            check_interruption()
+        yield row
 
 
 def _is_plain_tensor(tensor: torch.Tensor) -> bool:

@@ -7,16 +7,15 @@ import statistics
 import time
 from collections.abc import Callable, Iterable, Iterator, Sized
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import TYPE_CHECKING, Any, NamedTuple
 
 import numpy as np
 import torch
 from torch.utils.data import ConcatDataset, Dataset, Subset
 
-from gpsl.client.datasets.dataset_source import DatasetSource
 from gpsl.client.datasets.row_reader import RowReader
 from gpsl.client.datasets.sample_loader import raise_if_host_error
-from gpsl.client.datasets.sample_search import compute_input_digests, hash_tensor_rows, hash_values
+from gpsl.client.datasets.sample_search import compute_fingerprints, hash_tensor_rows, hash_values
 from gpsl.model.sample_groups import (
     Groups,
     find_groups,
@@ -27,9 +26,14 @@ from gpsl.model.sample_groups import (
 from gpsl.model.task import find_sample_ids
 from gpsl.sampling.draws import Array
 
+if TYPE_CHECKING:
+    from gpsl.client.datasets.dataset_source import DatasetSource
+
 UNREADABLE_KEY = 0
 CHUNK_ROWS = 32
 MIN_TIMED_CHUNKS = 3
+CHUNKS_PER_ESTIMATE = 64
+MAX_FAST_CHUNK_S = 0.02
 INPUT_FORMAT = 1
 _DICOM_FORMAT = 2
 _FORMAT_BY_SUFFIX = {".png": 3, ".jpg": 4, ".jpeg": 4}
@@ -85,7 +89,7 @@ def contains_held_out_dataset(dataset: Any) -> bool:
     return is_held_out(dataset) or bool(layer and contains_held_out_dataset(layer[0]))
 
 
-def list_sample_ids(source: DatasetSource, dataset: Any, has_part_indices: bool) -> SampleIds | None:
+def list_sample_ids(source: "DatasetSource", dataset: Any, has_part_indices: bool) -> SampleIds | None:
     """Unlike `Task.get_sample_ids`, this follows wrappers and repeated rows, and adds an image's directory.
 
     Without `has_part_indices`, a sample has the same key in each part of a `ConcatDataset`, and outside it.
@@ -140,41 +144,59 @@ def list_keys_of_groups(dataset: Any, read_groups: Callable[[Any], Groups | None
     return np.zeros(len(dataset), np.uint64)
 
 
-def compute_input_keys(reader: RowReader, rows: Array) -> tuple[Array, bool]:
-    """Return the digest of each row's input under a fixed random state, and whether the inputs are random."""
-    is_random, started_at = False, time.monotonic()
+def compute_row_keys(reader: RowReader, rows: Array, is_random: bool = False) -> tuple[Array, bool]:
+    """Return the hashes of each row's input and label under a fixed random state, in two columns.
+
+    Also return whether the inputs are random, which is not tested again if `is_random`.
+    """
+    if not is_random:
+        keys, is_random = _compute_batch_keys(reader, rows)
+        if keys is not None:
+            return keys, False
+    fingerprints = compute_fingerprints(reader, rows.tolist())
+    content = b"".join(fingerprints.get(row, bytes(16)) for row in rows.tolist())
+    return np.frombuffer(content, "<u8").reshape(-1, 2), is_random
+
+
+def iterate_chunks(row_count: int, timeout_s: float, max_chunk_rows: int = 0) -> Iterator[Array]:
+    """Yield all rows. Raise `SlowDatasetError` if the caller's work on them would exceed `timeout_s`.
+
+    The chunks grow from `CHUNK_ROWS` up to `max_chunk_rows` while they are fast.
+    The estimate is a median, so that a suspension of the host does not change the outcome.
+    """
+    start, chunk_rows, row_durations_s = 0, CHUNK_ROWS, list[float]()
+    while start < row_count:
+        is_checked = len(row_durations_s) % CHUNKS_PER_ESTIMATE == MIN_TIMED_CHUNKS
+        if is_checked and statistics.median(row_durations_s[-CHUNKS_PER_ESTIMATE:]) * row_count > timeout_s:
+            raise SlowDatasetError
+        started_at = time.monotonic()
+        yield np.arange(start, min(start := start + chunk_rows, row_count))
+        duration_s = time.monotonic() - started_at
+        row_durations_s.append(duration_s / chunk_rows)
+        next_rows = 2 * chunk_rows if duration_s < MAX_FAST_CHUNK_S else chunk_rows // 2
+        chunk_rows = max(CHUNK_ROWS, min(next_rows, max_chunk_rows))
+
+
+def _compute_batch_keys(reader: RowReader, rows: Array) -> tuple[Array | None, bool]:
+    """Return no keys if the rows must be loaded one by one."""
+    started_at = time.monotonic()
     try:
         reader.load_rows(rows[:1], "key")
         states = reader.encode_random_states()
         with reader.prefetch_rows(rows):
-            inputs = reader.load_rows(rows, "key")[0]
+            batch = reader.load_rows(rows, "key")
         if len(rows) == 1 or states != reader.encode_random_states():
-            is_random = hash_values(inputs) != hash_values(reader.load_rows(rows, "other key")[0])
-        elif isinstance(inputs, torch.Tensor) and not hasattr(reader.dataset, "load_batch"):
-            return np.frombuffer(hash_tensor_rows(inputs), "<u8"), False  # The batch only stacks the rows.
+            return None, hash_values(batch[0]) != hash_values(reader.load_rows(rows, "other key")[0])
+        if not isinstance(batch[0], torch.Tensor) or hasattr(reader.dataset, "load_batch"):
+            return None, False
+        columns = [np.frombuffer(hash_tensor_rows(part), "<u8") for part in batch]
+        return np.stack(columns, axis=1), False  # The batch only stacks the rows.
     except Exception as error:  # The rows may be readable alone.
         raise_if_host_error(error)
-        is_random = any(_is_row_random(reader, row) for row in rows[:, None])
+        return None, any(_is_row_random(reader, row) for row in rows[:, None])
     finally:
         if reader.on_load:
             reader.on_load(time.monotonic() - started_at)
-    digests = compute_input_digests(reader, rows.tolist())
-    return np.frombuffer(b"".join(digests.get(row, bytes(8)) for row in rows.tolist()), "<u8"), is_random
-
-
-def iterate_chunks(row_count: int, timeout_s: float) -> Iterator[Array]:
-    """Yield all rows. Raise `SlowDatasetError` if the caller's work on them would exceed `timeout_s`.
-
-    The estimate is a median, so that a suspension of the host does not change the outcome.
-    """
-    starts, durations_s = range(0, row_count, CHUNK_ROWS), list[float]()
-    for start in starts:
-        is_checked = len(durations_s) % 64 == MIN_TIMED_CHUNKS
-        if is_checked and statistics.median(durations_s) * len(starts) > timeout_s:
-            raise SlowDatasetError
-        started_at = time.monotonic()
-        yield np.arange(start, min(start + CHUNK_ROWS, row_count))
-        durations_s.append(time.monotonic() - started_at)
 
 
 def _is_row_random(reader: RowReader, row: Array) -> bool:

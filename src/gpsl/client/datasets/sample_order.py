@@ -1,6 +1,6 @@
 """Keeps each index of a committed sample list on its sample, or refuses the list."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
@@ -17,6 +17,7 @@ from gpsl.client.datasets.order_proofs import (
     decode_proof,
     shuffle_indices,
 )
+from gpsl.client.datasets.row_fingerprints import RowFingerprints
 from gpsl.client.datasets.sample_list import SampleList, SampleListChangedError
 from gpsl.client.datasets.sample_loader import SampleLoader
 from gpsl.client.datasets.use_log import USE_LOGS_DIRECTORY_NAME, UseLog, get_log_name
@@ -34,9 +35,20 @@ class LoadedDataset(NamedTuple):
     needs_use_log: bool
 
 
+def get_orders_directory(state_directory: Path, run_id: bytes) -> Path:
+    return state_directory / SAMPLE_ORDERS_DIRECTORY_NAME / run_id.hex()
+
+
 class SampleOrders:
-    def __init__(self, state_directory: Path, run_id: bytes, salt: bytes) -> None:
-        self.directory = state_directory / SAMPLE_ORDERS_DIRECTORY_NAME / run_id.hex()
+    def __init__(
+        self,
+        state_directory: Path,
+        run_id: bytes,
+        salt: bytes,
+        open_fingerprints: Callable[[SampleLoader], RowFingerprints],
+    ) -> None:
+        self.directory = get_orders_directory(state_directory, run_id)
+        self._open_fingerprints = open_fingerprints
         self._logs_directory = state_directory / USE_LOGS_DIRECTORY_NAME / run_id.hex()
         self._salt = salt
 
@@ -47,21 +59,19 @@ class SampleOrders:
         if not (dataset.needs_use_log or dataset.parts):
             return allocation.content_probes
         probes = allocation.content_probes
+        fingerprints = self._open_fingerprints(dataset.loader) if dataset.needs_use_log else None
         if (indices := _select_proved_indices(dataset, samples)) is not None:
-            # Unchanged data keeps its content probes, however long the hashing takes.
             former = decode_proof(previous) if previous and previous.digest == samples.digest else None
-            count = former.hashed_count if former and former.hashed_count else None
-            is_timed = dataset.needs_use_log and count is None
-            probes += create_proof(
-                dataset.loader, samples, indices[:count], self._salt, is_timed
-            ).encode_proof()
+            proof = create_proof(dataset.loader, samples.get_rows(indices), self._salt, fingerprints, former)
+            probes += proof.encode_proof()
         allocation = replace(allocation, content_probes=probes)
-        if dataset.needs_use_log:
+        if fingerprints:
             self._create_log_file(allocation)
             UseLog(self._get_snapshot_path(allocation), is_synced=False).save_snapshot(
                 dataset.loader,
                 samples,
                 _list_hashed_indices(allocation),
+                fingerprints,
                 compute_pass_timeout(dataset.loader),
             )
         self._write_record(dataset, samples, allocation, True)
@@ -118,7 +128,8 @@ class SampleOrders:
         """
         record = self._get_file(allocation).read_value()
         if record and not record.has_complete_use_log:
-            use_log.add_missing_samples(dataset.loader, samples, _list_hashed_indices(allocation))
+            indices, fingerprints = _list_hashed_indices(allocation), self._open_fingerprints(dataset.loader)
+            use_log.add_missing_samples(dataset.loader, samples, indices, fingerprints)
             self._create_log_file(allocation)
             self._get_file(allocation).write_value(replace(record, has_complete_use_log=True))
 
@@ -134,7 +145,13 @@ class SampleOrders:
         """Compare the proof of `allocation`, or all of its content probes if that is impossible."""
         proof, indices = decode_proof(allocation), _select_proved_indices(dataset, samples)
         if proof and indices is not None:
-            is_proved = check_proof(proof, dataset.loader, samples, indices, self._salt)
+            is_proved = check_proof(
+                proof,
+                dataset.loader,
+                samples.get_rows(indices),
+                self._salt,
+                lambda: self._open_fingerprints(dataset.loader),
+            )
             if is_proved is not None:
                 return is_proved
         return not count_changed_probes(

@@ -24,6 +24,7 @@ import msgspec
 import numpy as np
 import torch
 
+from gpsl.client.datasets.row_fingerprints import RowFingerprints
 from gpsl.client.datasets.sample_list import SampleList, SampleListChangedError
 from gpsl.client.datasets.sample_loader import SampleLoader, raise_if_host_error
 from gpsl.client.datasets.sample_search import (
@@ -131,18 +132,25 @@ class UseLog:
             self._refused_indices = indices
             raise
 
-    def add_missing_samples(self, loader: SampleLoader, samples: SampleList, indices: Iterable[int]) -> None:
+    def add_missing_samples(
+        self, loader: SampleLoader, samples: SampleList, indices: Iterable[int], known: RowFingerprints
+    ) -> None:
         """Log and save those of `indices` that have no entry, because a lost log may have had one."""
-        for added in self._iterate_chunk_fingerprints(loader, samples, self._list_missing_indices(indices)):
+        for added in self._iterate_chunk_fingerprints(loader, samples, indices, known):
             self._add_fingerprints(loader, samples, added)
         self.save_entries()
 
     def save_snapshot(
-        self, loader: SampleLoader, samples: SampleList, indices: Iterable[int], timeout_s: float
+        self,
+        loader: SampleLoader,
+        samples: SampleList,
+        indices: Iterable[int],
+        known: RowFingerprints,
+        timeout_s: float,
     ) -> None:
         """Save the fingerprints of those `indices` that are reached within `timeout_s`, without a check."""
         deadline = time.monotonic() + timeout_s
-        for added in self._iterate_chunk_fingerprints(loader, samples, self._list_missing_indices(indices)):
+        for added in self._iterate_chunk_fingerprints(loader, samples, indices, known):
             self._entries += b"".join(_ENTRY.pack(USE_LOG_FORMAT_VERSION, *item) for item in added.items())
             if time.monotonic() > deadline:
                 break
@@ -181,18 +189,26 @@ class UseLog:
         return [index for index in indices if index not in logged]
 
     def _iterate_chunk_fingerprints(
-        self, loader: SampleLoader, samples: SampleList, indices: list[int]
+        self, loader: SampleLoader, samples: SampleList, indices: Iterable[int], known: RowFingerprints
     ) -> Iterator[dict[int, bytes]]:
+        """Yield those of `indices` that have no entry. They are loaded only if `known` is incomplete."""
+
         def load_chunk(chunk: list[int]) -> dict[int, bytes]:
             started_at = time.monotonic()
-            fingerprints = _reload_as_batch(loader, samples, chunk, requires_no_draw=True)
+            if is_known:
+                rows = samples.get_rows(np.array(chunk, np.int64)).tolist()
+                by_row = known.get_fingerprints(rows)
+                fingerprints = {i: by_row[row] for i, row in zip(chunk, rows, strict=True) if row in by_row}
+            else:
+                fingerprints = _reload_as_batch(loader, samples, chunk, requires_no_draw=True)
             if fingerprints and loader.on_load:
                 loader.on_load(time.monotonic() - started_at)
             return fingerprints or self._compute_fingerprints(loader, samples, chunk, reports_load=True)
 
-        for start in range(0, len(indices), loader.chunk_size):
+        missing, is_known = self._list_missing_indices(indices), not known.missing_count
+        for start in range(0, len(missing), loader.chunk_size):
             yield retry_load(
-                loader, functools.partial(load_chunk, indices[start : start + loader.chunk_size])
+                loader, functools.partial(load_chunk, missing[start : start + loader.chunk_size])
             )
 
     def _add_fingerprints(self, loader: SampleLoader, samples: SampleList, added: dict[int, bytes]) -> None:

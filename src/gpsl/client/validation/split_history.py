@@ -17,6 +17,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from gpsl.client.datasets.sample_keys import INPUT_FORMAT, UNREADABLE_KEY, SampleIds
+from gpsl.client.validation.key_sets import find_members
 from gpsl.client.validation.split_listing import KeyKind, SplitListing
 from gpsl.protocol.validation_skips import SkipCause
 from gpsl.sampling.draws import Array
@@ -126,7 +127,7 @@ class SplitHistory(msgspec.Struct, frozen=True):
         return not len(self._list_removed(training))
 
     def _list_removed(self, training: SampleIds) -> Array:
-        return self._trained[~np.isin(self._trained["key"], training.keys)]
+        return self._trained[~find_members(self._trained["key"], training.keys)]
 
     def _find_group_generations(self, listing: SplitListing) -> Array:
         """Return, for each validation row, the first generation that had a present member of its group.
@@ -160,7 +161,7 @@ class SplitHistory(msgspec.Struct, frozen=True):
     def _find_admissible(self, listing: SplitListing) -> Array:
         """Return the mask of the validation rows of `listing` that no generation so far has trained on."""
         is_admissible = self._find_untrained(listing.validation, listing.training)
-        is_trained = np.isin(listing.training.keys, self._trained["key"])
+        is_trained = find_members(listing.training.keys, self._trained["key"])
         present_groups = listing.select_training_groups(is_trained)  # They may be newer than the training.
         is_admissible &= ~listing.find_shared_groups(np.append(self._trained_groups, present_groups))
         is_admissible &= np.isinf(self._find_group_generations(listing))
@@ -174,7 +175,9 @@ class SplitHistory(msgspec.Struct, frozen=True):
         return is_untrained & self.find_admitted(keys, math.inf) if self.encoded_groups else is_untrained
 
     def _find_untrained(self, samples: SampleIds, training: SampleIds) -> Array:
-        is_untrained: Array = ~np.isin(samples.keys, self._trained["key"]) & (samples.keys != UNREADABLE_KEY)
+        is_untrained: Array = ~find_members(samples.keys, self._trained["key"]) & (
+            samples.keys != UNREADABLE_KEY
+        )
         if len(removed := self._list_removed(training)):
             is_current = self._admitted["generation"] >= removed["generation"].max()
             is_kept = np.isin(samples.keys, self._admitted["key"][is_current])

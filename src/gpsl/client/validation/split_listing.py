@@ -19,21 +19,21 @@ from torch.utils.data import Dataset
 
 from gpsl.client.datasets.dataset_layers import has_row_numbers_as_ids
 from gpsl.client.datasets.dataset_source import DatasetSource
+from gpsl.client.datasets.row_fingerprints import RandomInputsError
 from gpsl.client.datasets.row_reader import MIN_BASE_TIMEOUT_S, RowReader
 from gpsl.client.datasets.sample_keys import (
     UNREADABLE_KEY,
     SampleIds,
     SlowDatasetError,
-    compute_input_keys,
     contains_held_out_dataset,
     find_base,
     hash_texts,
     is_held_out,
-    iterate_chunks,
     list_group_keys,
     list_sample_ids,
 )
 from gpsl.client.datasets.sample_search import compute_signature
+from gpsl.client.validation.key_sets import find_members, sort_distinct_keys
 from gpsl.errors import TaskError
 from gpsl.protocol.validation_skips import SkipCause
 from gpsl.sampling.draws import Array
@@ -125,7 +125,7 @@ def _list_samples(
     base, base_rows = find_base(training)
     other_base, other_rows = find_base(validation if reader else ())
     has_one_base = kind in BASE_KINDS or (
-        len(base) == len(other_base) > max(len(np.unique(rows)) for rows in (base_rows, other_rows))
+        len(base) == len(other_base) > max(len(sort_distinct_keys(rows)) for rows in (base_rows, other_rows))
     )
     if is_training_empty and not (kind or is_held_out(validation)):
         has_one_base = len(other_base) > len(np.unique(other_rows))
@@ -140,7 +140,7 @@ def _list_samples(
         and is_id_kind
         and (training_ids := training_ids or list_sample_ids(source, training, has_one_base))
     ):
-        is_overlapping = np.isin(ids.keys, training_ids.keys)
+        is_overlapping = find_members(ids.keys, training_ids.keys)
         if has_one_base:
             return SplitListing("base_ids", training_reader, reader, training_ids, ids, is_overlapping)
         has_row_numbers = previous_kind == "inputs" or _have_row_numbers(source, training, training_ids, ids)
@@ -150,8 +150,12 @@ def _list_samples(
     listing.kind = "base_indices" if has_one_base else "inputs"
     listing.validation = SampleIds.from_keys(hash_texts(range(row_count)))
     listing.is_overlapping = np.ones(row_count, bool)
+    timeout_s = get_pass_timeout_s(training_reader)
     try:
-        keys = _list_input_keys(reader, allows_random=has_one_base) if reader else _NO_KEYS
+        keys = _NO_KEYS
+        if reader:
+            fingerprints = source.open_fingerprints(reader, is_validation=True)
+            keys = fingerprints.compute_input_keys(timeout_s, allows_random=has_one_base)
         if has_one_base:
             rows_digest = hashlib.sha256(base_rows.tobytes()).digest()
             signature = hash_texts([(compute_signature(training_reader), rows_digest)])
@@ -159,7 +163,8 @@ def _list_samples(
             listing.validation = SampleIds.from_keys(keys)
             listing.is_overlapping = np.isin(other_rows, base_rows)
         elif source.has_validation:
-            training_keys = _list_input_keys(training_reader, allows_random=False)
+            fingerprints = source.open_fingerprints(training_reader)
+            training_keys = fingerprints.compute_input_keys(timeout_s, allows_random=False)
             listing.training = SampleIds.from_inputs(training_keys[training_keys != UNREADABLE_KEY])
             listing.validation = SampleIds.from_inputs(keys)
             distinct_rows = np.unique(base_rows, return_index=True)[1]  # Oversampling repeats a sample.
@@ -168,16 +173,12 @@ def _list_samples(
             if np.isin(keys, repeated_keys).sum() > max(MAX_REPEATED_INPUT_FRACTION * row_count, 1):
                 listing.problem = "repeated_inputs"
             else:
-                listing.is_overlapping = np.isin(keys, listing.training.keys)
-    except _RandomInputsError:
+                listing.is_overlapping = find_members(keys, listing.training.keys)
+    except RandomInputsError:
         listing.problem = "random_inputs"
     except SlowDatasetError:
         listing.problem = "slow_inputs"
     return listing
-
-
-class _RandomInputsError(Exception):
-    pass
 
 
 def _have_row_numbers(
@@ -194,16 +195,6 @@ def _have_row_numbers(
 def get_pass_timeout_s(reader: RowReader) -> float:
     """Return how long a pass over all samples may delay an epoch."""
     return max(reader.engine.departure_timeout_s, MIN_BASE_TIMEOUT_S)
-
-
-def _list_input_keys(reader: RowReader, allows_random: bool) -> Array:
-    parts = [_NO_KEYS]
-    for rows in iterate_chunks(reader.row_count, get_pass_timeout_s(reader)):
-        keys, is_random = compute_input_keys(reader, rows)
-        if is_random and not allows_random:
-            raise _RandomInputsError
-        parts.append(keys)
-    return np.concatenate(parts)
 
 
 def open_reader(source: DatasetSource, dataset: Dataset[Any]) -> RowReader:

@@ -38,6 +38,7 @@ from gpsl.client.validation.split_listing import (
 from gpsl.client.validation.split_summary import SplitSummary
 from gpsl.client.validation.trained_images import TRAINED_IMAGES_DIRECTORY_NAME, TrainedImages
 from gpsl.data.pixel_digests import ImageSize, PixelCollector
+from gpsl.errors import DataError
 from gpsl.model.loading import convert_task_errors
 from gpsl.protocol.client_messages import SplitContext
 from gpsl.protocol.validation_skips import describe_skips
@@ -115,7 +116,11 @@ class SplitStore:
             if self._source.has_validation:
                 return list_split(self._source, training, self._source.load_validation_dataset(), kind)
         with convert_task_errors("get_sample_ids"):
-            return list_split(self._source, training, None, kind)
+            try:
+                return list_split(self._source, training, None, kind)
+            except DataError as error:  # The host cannot load samples, which the leader may see.
+                data_error = error
+        raise data_error
 
     def record_inventory(self, listing: SplitListing, epoch: int, context: SplitContext) -> bytes:
         """Return the summary for the ledger."""
@@ -173,7 +178,9 @@ class SplitStore:
     def build_current_history(self, validation: Dataset[Any], context: SplitContext) -> SplitHistory:
         """Extend the history by the data as it is now, without storing that: no step trains on it."""
         training, stored = self._load_last_training_dataset(), self._find_version(context)
-        listing = list_split(self._source, training, validation, self._find_previous_kind(stored, training))
+        kind = self._find_previous_kind(stored, training)
+        with self._source.scopes.open_scope(self._source.engine.last_loaded_epoch or 0, "evaluation"):
+            listing = list_split(self._source, training, validation, kind)
         version = stored or self._begin_version(context, listing)
         step = context.step if stored else -1  # Without a history, the present data counts as trained.
         return self._add_listing(version, listing, step).history

@@ -17,6 +17,7 @@ import numpy as np
 from gpsl.client.datasets.row_reader import RowReader
 from gpsl.client.datasets.sample_keys import UNREADABLE_KEY
 from gpsl.client.datasets.sample_search import compute_input_digests
+from gpsl.client.validation.key_sets import sort_distinct_keys
 from gpsl.client.validation.split_history import SplitHistory
 from gpsl.client.validation.split_listing import SplitListing
 from gpsl.protocol.validation_skips import SummaryHeader
@@ -100,7 +101,7 @@ def _derive_input_salt(reader: RowReader | None, keys: Array) -> bytes:
 
 
 def _hash_buckets(keys: Array, salt: bytes, bucket_count: int) -> bytes:
-    keys, bucket_count = np.unique(keys), min(bucket_count, MAX_BUCKETS)
+    keys, bucket_count = sort_distinct_keys(keys), min(bucket_count, MAX_BUCKETS)
     indices = keys % max(bucket_count, 1)
     return b"".join(
         hashlib.sha256(salt + bytes([index]) + keys[indices == index].tobytes()).digest()[:_DIGEST_BYTES]

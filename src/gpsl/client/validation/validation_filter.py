@@ -7,7 +7,7 @@ import numpy as np
 from gpsl.client.datasets.dataset_source import DatasetSource
 from gpsl.client.datasets.sample_keys import (
     UNREADABLE_KEY,
-    compute_input_keys,
+    compute_row_keys,
     find_base,
     is_held_out,
     list_group_keys,
@@ -85,7 +85,7 @@ class ValidationFilter:
             return rows[:0], rows
         if self._call_count != self._source.call_count:  # The call may have reordered the dataset.
             self._set_history(self._history)
-        keys = compute_input_keys(self._loader, rows)[0] if self._id_keys is None else self._id_keys[rows]
+        keys = compute_row_keys(self._loader, rows)[0][:, 0] if self._id_keys is None else self._id_keys[rows]
         is_admitted, is_readable = self._history.find_admitted(keys, self.step), keys != UNREADABLE_KEY
         if not (self._is_history_current or self._history.has_listed(keys[is_readable & ~is_admitted])):
             self._set_history(None)

@@ -1,0 +1,155 @@
+"""The pass over a dataset without ids stops with the client's hours, and continues where it stopped."""
+
+import errno
+from collections import Counter
+from unittest.mock import Mock
+
+import numpy as np
+import pytest
+
+from gpsl.client.connection.protocol import ClientProtocol
+from gpsl.client.datasets import sample_keys
+from gpsl.client.datasets.interruption import HoursEndedError
+from gpsl.client.datasets.order_proofs import decode_proof
+from gpsl.client.datasets.sample_list import SampleListChangedError
+from gpsl.client.validation.key_sets import find_members, sort_distinct_keys
+from gpsl.errors import DataError
+from gpsl.protocol import client_messages as wire
+from gpsl.protocol.validation_skips import describe_skips
+from tests.client.test_sample_identity import NumberedSamples, open_epoch
+from tests.client.test_sample_order import delete_state
+from tests.client.test_worker import start_worker
+
+ROW_COUNT, LOADS_PER_PERIOD = 2000, 900
+
+
+@pytest.fixture(autouse=True)
+def use_fixed_chunks(monkeypatch):
+    monkeypatch.setattr(sample_keys, "MAX_FAST_CHUNK_S", 0)
+
+
+class Site:
+    """A client whose hours end after a number of sample loads."""
+
+    def __init__(self, directory):
+        self.directory, self.numbers, self.load_counts = directory, list(range(ROW_COUNT)), Counter()
+        self.remaining_loads, self.failing_row = float("inf"), None
+        self.restart_worker()
+
+    def restart_worker(self):
+        site = self
+
+        class CountedSamples(NumberedSamples):
+            def __getitem__(self, index):
+                site.load_counts[index] += 1
+                site.remaining_loads -= 1
+                if index == site.failing_row:
+                    raise OSError(errno.EIO, "Input/output error")
+                return super().__getitem__(index)
+
+        self.worker = start_worker(
+            self.directory,
+            load_dataset=lambda _: CountedSamples(self.numbers),
+            load_validation_dataset=lambda _: NumberedSamples(range(-20, 0)),
+        )
+        self.worker._source.scopes._is_within_hours = lambda: self.remaining_loads > 0
+
+    def run_period(self, load_count=LOADS_PER_PERIOD, request=lambda worker: open_epoch(worker, 0)):
+        """Return None if the hours end first."""
+        self.remaining_loads = load_count
+        try:
+            return request(self.worker) or True
+        except HoursEndedError:
+            return None
+
+    def list_progress_files(self):
+        return list(self.directory.glob("sample-orders/*/*.training-*"))
+
+
+def test_inventory_loads_most_samples_once(tmp_path):
+    allocation = open_epoch((site := Site(tmp_path)).worker, 0)
+    assert np.median(list(site.load_counts.values())) == 1 and len(site.load_counts) == ROW_COUNT
+    assert decode_proof(allocation).hashed_count == ROW_COUNT and not site.list_progress_files()
+
+
+@pytest.mark.parametrize("fault", ["none", "restart", "torn file", "appended rows"])
+def test_interrupted_inventory_continues_and_has_the_same_result(tmp_path, fault):
+    site, period_count = Site(tmp_path), 1
+    site.numbers[5] = -3
+    while not (allocation := site.run_period()):
+        period_count += 1
+        assert period_count <= 5 and site.remaining_loads == 0
+        if fault == "torn file":
+            (path := site.list_progress_files()[0]).write_bytes(path.read_bytes()[:-7])
+        elif fault == "appended rows":
+            site.numbers.append(len(site.numbers))
+        if fault != "none":
+            site.restart_worker()
+    assert period_count >= 3 and not site.list_progress_files()
+    assert "skips 1 of 20" in describe_skips(site.worker.split_summary, bytes(16))
+    delete_state(tmp_path)
+    site.restart_worker()
+    assert site.run_period(float("inf")) == allocation
+
+
+def test_rows_that_moved_during_an_interruption_are_hashed_again_without_another_one(tmp_path):
+    site = Site(tmp_path)
+    assert site.run_period() is None
+    site.numbers[300:301] = []
+    site.numbers[7] = -3
+    assert site.run_period() and "skips 1 of 20" in describe_skips(site.worker.split_summary, bytes(16))
+
+
+def test_request_without_progress_is_interrupted_only_once(tmp_path):
+    site = Site(tmp_path)
+    assert site.run_period(10) is None and not list(tmp_path.glob("sample-orders/*/0-*"))
+    assert site.run_period(10) is None and list(tmp_path.glob("sample-orders/*/*.validation-*"))
+
+
+def test_failed_inventory_leaves_no_hashes_for_corrected_data(tmp_path):
+    (site := Site(tmp_path)).failing_row = 1501
+    with pytest.raises(DataError):
+        open_epoch(site.worker, 0)
+    site.failing_row, site.numbers[7] = None, -3
+    open_epoch(site.worker, 0)
+    assert "skips 1 of 20" in describe_skips(site.worker.split_summary, bytes(16))
+
+
+def test_proof_after_a_state_loss_continues_and_reads_the_present_rows(tmp_path):
+    allocation = open_epoch((site := Site(tmp_path)).worker, 0)
+    delete_state(tmp_path)
+    site.restart_worker()
+    results = [site.run_period(request=lambda worker: worker.check_allocation(allocation)) for _ in range(4)]
+    assert results[:2] == [None, None] and results[-1]
+    delete_state(tmp_path)
+    site.numbers[700], site.numbers[701] = 701, 700
+    site.restart_worker()
+    with pytest.raises(SampleListChangedError):
+        site.run_period(float("inf"), lambda worker: worker.check_allocation(allocation))
+
+
+def test_interruption_ends_the_session_without_a_failure():
+    client = ClientProtocol("clinic", environment := Mock(get_time=lambda: 0.0), Mock())
+    client.leader, worker = 0, Mock(take_inventory=Mock(side_effect=HoursEndedError))
+    client._begin_inventory(worker, wire.InventoryRequest(1, 0, None, []))
+    assert list(environment.schedule_job.call_args.args[1]) == [] and client.leader is None
+    assert not environment.send.called and not environment.report_failure.called
+
+
+def test_chunks_grow_while_they_are_fast_and_cover_each_row_once(monkeypatch):
+    monkeypatch.setattr(sample_keys, "MAX_FAST_CHUNK_S", 1)
+    monkeypatch.setattr(sample_keys, "time", clock := Mock(monotonic=lambda: clock.now, now=0))
+    chunks = []
+    for rows in sample_keys.iterate_chunks(10_000, float("inf"), 1024):
+        chunks.append(rows)
+        clock.now += 2 * (rows[0] > 3000)
+    assert np.array_equal(np.concatenate(chunks), np.arange(10_000))
+    assert max(map(len, chunks)) == 1024 and len(chunks[-2]) == sample_keys.CHUNK_ROWS
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_set_operations_equal_those_of_numpy(seed):
+    generator = np.random.default_rng(seed)
+    keys, members = (~generator.integers(9, size=generator.integers(8), dtype=np.uint64) for _ in range(2))
+    assert np.array_equal(find_members(keys, members), np.isin(keys, members))
+    assert sort_distinct_keys(keys).tobytes() == np.unique(keys).tobytes()
