@@ -245,3 +245,32 @@ def test_random_runs_exports_and_state_losses(tmp_path, kind, seed):
             skip_count = lost_skip_counts.get(source_index)  # Each skip can cost a bucket of the summary.
             if evaluated_rows is own_rows and (skip_count is None or (has_training and not skip_count)):
                 assert result == expected
+
+
+@pytest.mark.parametrize("is_resumed", [False, True])
+@pytest.mark.parametrize(("kept_count", "lost_count"), [(0, 1), (1, 1), (1, 2)])
+def test_export_counts_the_epochs_that_a_restored_ledger_has_lost(
+    tmp_path, kept_count, lost_count, is_resumed
+):
+    clinic, split = Clinic(tmp_path), (create_samples(range(40)), create_samples(range(40, 60)))
+    for _ in range(kept_count):
+        clinic.run_epoch(*split)
+    backup = clinic.step, clinic.summary, clinic.allocation
+    for _ in range(lost_count):
+        clinic.run_epoch(create_samples(range(48)), split[1])
+    clinic.step, clinic.summary, clinic.allocation = backup
+    clinic.restart_client()
+    if is_resumed:
+        clinic.run_epoch(*split)
+    assert evaluate_weights(clinic, split, 0) == list(range(48, 60))
+
+
+def test_evaluation_after_a_restore_counts_the_repeated_epoch(tmp_path):
+    clinic, validation = Clinic(tmp_path), create_samples(range(40, 60))
+    clinic.run_epoch(create_samples(range(40)), validation)
+    backup = clinic.step, clinic.summary, clinic.allocation
+    for _ in range(3):
+        clinic.run_epoch()
+    clinic.step, clinic.summary, clinic.allocation = backup
+    clinic.restart_client()
+    assert clinic.run_epoch(create_samples(range(48)), validation) == list(range(48, 60))

@@ -108,7 +108,9 @@ class InventoryTaker:
             tail, unreadable = data.found_samples, set()
         if not data.split_summary or samples.digest != self._list_digest:
             listing = data.split_listings.pop(samples.digest, None) or epochs.splits.list_split(data.dataset)
-            data.split_summary = epochs.splits.record_inventory(listing, request.epoch, request.split_context)
+            data.split_summary = epochs.splits.record_inventory(
+                listing, request.epoch, samples.digest, request.split_context
+            )
             self._list_digest = samples.digest
         is_moved = set(tail) != {index for index in previous_tail if index < samples.sample_count}
         if tail_candidates:

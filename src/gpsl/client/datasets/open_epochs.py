@@ -385,6 +385,7 @@ class OpenEpochs:
             self.orders.rebuild_use_log(data.loaded_dataset, samples, allocation, use_log)
         if (listing := data.split_listings.get(allocation.digest)) and samples.ids is None:
             self.splits.record_reload(listing)
+        self.splits.record_allocation(allocation.epoch, allocation.digest)
         data.split_listings.clear()
         data.rank_order = None
         data.committed_list, data.use_log, data.order, data.allocation = samples, use_log, order, allocation

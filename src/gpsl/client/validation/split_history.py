@@ -112,7 +112,8 @@ class SplitHistory(msgspec.Struct, frozen=True):
 
     def find_admitted(self, keys: Array, step: float) -> Array:
         """Return the mask of the `keys` that the first `step` steps have not trained on."""
-        generation = sum(first_step < step for first_step in self.steps) - 1
+        # After a restore of the replicas, a later generation may have a lower step.
+        generation = max((index for index, first in enumerate(self.steps) if first < step), default=-1)
         return np.isin(keys, self._admitted["key"][self._admitted["generation"] >= generation])
 
     def has_listed(self, keys: Array) -> bool:

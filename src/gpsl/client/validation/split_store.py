@@ -3,7 +3,7 @@
 An inventory adds a generation, and reports its `SplitSummary`. Each later request has the last summary that
 has committed, which selects the history. If no stored history has it, the state is lost or out of date, and
 the history begins anew from that summary. A run from initial weights begins with the histories of their
-`Lineage`. Format 2 is `_RunFile` in MessagePack. Format 1 lacks its last three fields.
+`Lineage`. Format 2 is `_RunFile` in MessagePack. Format 1 lacks its last four fields.
 """
 
 import contextlib
@@ -79,6 +79,8 @@ class _RunFile(msgspec.Struct, frozen=True):
     """The run's last committed summary, if a later run has found that no version has it."""
     has_former_split: bool = True
     """The flag of `DatasetSource` for `versions`. 0.5.0 also serves the runs that later releases start."""
+    list_digest: bytes = b""
+    """Of the sample list of the last inventory, until an allocation shows that it has committed."""
 
 
 class SplitStore:
@@ -122,7 +124,9 @@ class SplitStore:
                 data_error = error
         raise data_error
 
-    def record_inventory(self, listing: SplitListing, epoch: int, context: SplitContext) -> bytes:
+    def record_inventory(
+        self, listing: SplitListing, epoch: int, list_digest: bytes, context: SplitContext
+    ) -> bytes:
         """Return the summary for the ledger."""
         with contextlib.suppress(StateFileError):  # Only a run from initial weights needs that file.
             self._save_lost_summary(context)
@@ -141,10 +145,18 @@ class SplitStore:
         versions = replace(base, history=history, summary_digests=digests), base
         sources = self.list_source_runs(context)
         stored = _RunFile(2, versions, epoch, is_random, stored.copied_keys, is_evaluation, sources)
-        self._write_file(replace(stored, has_former_split=self._source.has_former_split))
+        self._write_file(
+            replace(stored, has_former_split=self._source.has_former_split, list_digest=list_digest)
+        )
         if description := describe_skips(summary, self._run_id):
             logger.warning("from epoch %d, this client %s", epoch, description)
         return summary
+
+    def record_allocation(self, epoch: int, list_digest: bytes) -> None:
+        """Keep a committed inventory, which an export may have trained on and a restored ledger may lack."""
+        stored = self._read_file()
+        if stored.versions and (stored.epoch, stored.list_digest) == (epoch, list_digest):
+            self._write_file(replace(stored, versions=stored.versions[:1], list_digest=b""))
 
     def record_reload(self, listing: SplitListing) -> None:
         """Record the listing of a reloaded epoch.
@@ -242,6 +254,9 @@ class SplitStore:
         return min(matches, key=lambda version: version.summary_digests[-1] != digest, default=None)
 
     def _begin_version(self, context: SplitContext, listing: SplitListing) -> _Version:
+        summary, versions = self._decode_summary(context), self._read_file().versions
+        if versions and versions[-1].summary_digests and not (summary and summary.run_id == self._run_id):
+            return versions[-1]  # A restored ledger has lost all inventories of this run.
         lineage = Lineage()
         if context.has_initial_weights:
             self._save_lost_summary(context)
