@@ -1,6 +1,7 @@
 """The proof of a Task covers the data files and the modules that define it, however they are read."""
 
 import sys
+from unittest import mock
 
 import pytest
 import torch
@@ -10,6 +11,7 @@ from gpsl.deployment.packages.archive import encode_archive, install_temporarily
 from gpsl.errors import TaskError, TaskRuleError
 from gpsl.ledger.commands import Build
 from gpsl.model.loading import build_client_model, build_server_model, import_task_class, load_task
+from gpsl.model.task_data import FileAccesses
 from gpsl.model.task_modules import TASK_MODULES
 from gpsl.settings import RunSettings, TrainingSettings
 from gpsl.source_code import UNCOMPARED_DIGEST, describe_data_difference
@@ -204,3 +206,14 @@ def test_saved_tensors_and_the_reads_of_libraries_are_not_compared(tmp_path):
     files = build_source(module=statement) | {"settings.cfg": "", "a.egg-info/PKG-INFO": ""}
     assert read_digests(tmp_path / "task", files) == {"cache.pt": UNCOMPARED_DIGEST}
     unload_modules(tmp_path)
+
+
+def test_first_classification_of_a_library_does_not_recurse(tmp_path):
+    metadata = {"METADATA": "Name: far_library\nLicense: MIT\n", "RECORD": "far_library.py,,\n"}
+    files = {f"far_library-1.dist-info/{name}": text for name, text in metadata.items()}
+    write_files(tmp_path, files)
+    code = compile("open(path).close()", str(tmp_path / "far_library.py"), "exec")
+    variables = {"__name__": "far_library", "path": tmp_path / next(iter(files))}
+    with mock.patch.dict(sys.modules, far_library=sys), FileAccesses().record_accesses("task") as accesses:
+        exec(code, variables)
+    assert accesses == {}

@@ -107,6 +107,8 @@ class FileAccesses:
             (str(frame.f_globals.get("__name__")), frame.f_code)
             for frame, _ in traceback.walk_stack(inspect.currentframe())
         ]
+        if sum(code is FileAccesses._is_task_read.__code__ for _, code in frames) > 1:
+            return False  # `is_task_file` reads the metadata of a distribution.
         reader = next((name for name, _ in frames if name != __name__ and not name.startswith("pathlib")), "")
         if path.suffix in (".py", ".zip") and reader.startswith(_SOURCE_READERS):
             return False
