@@ -43,3 +43,14 @@ def test_a_corrupt_file_leaves_the_bundles_addresses(tmp_path, caplog):
     (tmp_path / FILE_NAME).write_text("{")
     assert list_hosts(ReplicaAddresses(INITIAL, "ca", tmp_path)) == ["a", "b", "c", ""]
     assert FILE_NAME in caplog.text
+
+
+def test_failed_write_is_repeated_and_logged_once(tmp_path, caplog):
+    addresses = ReplicaAddresses(INITIAL, "ca", tmp_path)
+    (tmp_path / FILE_NAME).mkdir()
+    addresses.add_report(MOVED)
+    addresses.retry_failed_write()
+    (tmp_path / FILE_NAME).rmdir()
+    addresses.retry_failed_write()
+    assert list_hosts(ReplicaAddresses(INITIAL, "ca", tmp_path)) == ["a", "b", "", "x"]
+    assert caplog.text.count("cannot store") == 1

@@ -33,6 +33,7 @@ class ReplicaAddresses:
         self._bundle_addresses = bundle_replicas.get_client_addresses()
         self._ca_digest = ca_digest
         self._path = state_directory / FILE_NAME
+        self._has_failed_write = False
         try:
             if (stored := self._read_replicas()) and stored.supersedes(bundle_replicas):
                 self.replicas = stored
@@ -51,13 +52,24 @@ class ReplicaAddresses:
             return False
         logger.info("the replicas are now %s", replicas.get_client_addresses())
         self.replicas = replicas
+        self._write_replicas()
+        return True
+
+    def retry_failed_write(self) -> None:
+        if self._has_failed_write:
+            self._write_replicas()
+
+    def _write_replicas(self) -> None:
         try:
             write_file_atomically(
-                self._path, msgspec.json.encode(_ReplicasFile(2, self._ca_digest, replicas))
+                self._path, msgspec.json.encode(_ReplicasFile(2, self._ca_digest, self.replicas))
             )
         except OSError as error:
-            logger.warning("cannot store the replicas' addresses in %s: %s", self._path, error)
-        return True
+            if not self._has_failed_write:
+                logger.warning("cannot store the replicas' addresses in %s; retrying: %s", self._path, error)
+            self._has_failed_write = True
+        else:
+            self._has_failed_write = False
 
     def _read_replicas(self) -> ReplicaSet | None:
         if not self._path.exists():

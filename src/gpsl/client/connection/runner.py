@@ -444,6 +444,7 @@ class ClientRunner:
         self.protocol.set_availability(self._hours.find_next_start(time.time()) is None)
 
     def _handle_heartbeat_timer(self) -> None:
+        self._addresses.retry_failed_write()
         self._apply_hours()
         for replica, link in list(self._links.items()):
             if link.silence.update_counter(link.connection.received_bytes) >= wire.SILENT_HEARTBEAT_LIMIT:
