@@ -8,7 +8,7 @@ Case `second_sum_after_code_change`, found by an independent test of secure aggr
 
 **Fix.** Every repetition compares the gradients of all steps. After a continuation or accepted code, a window that differs is discarded at once. Otherwise training waits, and the status names the cause.
 The checksum of the earlier steps is appended, so a seal of 0.5.0 is a prefix of the new one.
-An edit of the client half's backward pass changes nothing that the leader can compare. So a client stores a checksum of each weight gradient, and under other code sends only the same one.
+An edit of the client half's backward pass changes nothing that the leader can compare. So a client stores a checksum of each weight gradient, and under other code sends only the same one. That also holds under other limits, which a backward pass can read: the independent history check saw this gap in the code.
 
 Discarding every sealed window on a change of code was rejected: most edits that follow an error leave the gradients as they are.
 

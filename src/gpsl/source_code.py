@@ -14,6 +14,8 @@ SERVER_VALUE_CHANGE = "which the Task's builders, loss or metrics read"
 MAX_NAMED_FILES = 10
 UNCOMPARED_DIGEST = b"written"
 """Stands for the digest of a data file that the Task itself writes."""
+CACHED_DIGEST = b"cached"
+"""Replaces `UNCOMPARED_DIGEST` between hosts, if the process has only read what an earlier one wrote."""
 
 
 def has_same_code(source: bytes, other_source: bytes) -> bool:
@@ -32,11 +34,18 @@ def describe_code_difference(digests: Mapping[str, bytes], expected_digests: Map
 
 
 def describe_data_difference(digests: Mapping[str, bytes], expected_digests: Mapping[str, bytes]) -> str:
-    """Like `describe_code_difference`, without the files that either host has written."""
-    written_names = {n for n, d in (*digests.items(), *expected_digests.items()) if d == UNCOMPARED_DIGEST}
+    """Like `describe_code_difference`, without the files that either host has written.
+
+    A host that has found a cache does not read the files from which the other host has built it.
+    """
+    items = *digests.items(), *expected_digests.items()
+    ignored_names = {name for name, digest in items if digest in (UNCOMPARED_DIGEST, CACHED_DIGEST)}
+    for writer, reader in ((digests, expected_digests), (expected_digests, digests)):
+        if any(writer[name] == UNCOMPARED_DIGEST != reader[name] for name in writer.keys() & reader.keys()):
+            ignored_names |= writer.keys() - reader.keys()
     return describe_code_difference(
-        {name: digest for name, digest in digests.items() if name not in written_names},
-        {name: digest for name, digest in expected_digests.items() if name not in written_names},
+        {name: digest for name, digest in digests.items() if name not in ignored_names},
+        {name: digest for name, digest in expected_digests.items() if name not in ignored_names},
     )
 
 

@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from gpsl.client.passes.sealed_gradients import SealedGradients
+from gpsl.client.worker import ClientWorker
 from gpsl.errors import DataError
 from tests.client.test_sample_identity import NumberedSamples, open_epoch
 from tests.client.test_worker import create_work, finish_job, start_worker
@@ -38,3 +39,13 @@ def test_only_an_edited_backward_pass_of_a_sealed_window_is_refused(
             else contextlib.nullcontext()
         ):
             run_window(task_digest, attempt, sealed_attempt, factor)
+
+
+def test_other_limits_count_like_other_code(tmp_path):
+    worker = start_worker(tmp_path, load_dataset=lambda _: NumberedSamples(range(8)))
+    settings = worker._announcement.settings
+    announcement = replace(
+        worker._announcement, settings=replace(settings, training=replace(settings.training, epochs=99))
+    )
+    continued = ClientWorker(worker._engine, announcement, worker._source.context, tmp_path, tmp_path, b"")
+    assert continued._sealed_gradients._code_hash != worker._sealed_gradients._code_hash

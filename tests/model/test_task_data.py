@@ -217,3 +217,42 @@ def test_first_classification_of_a_library_does_not_recurse(tmp_path):
     with mock.patch.dict(sys.modules, far_library=sys), FileAccesses().record_accesses("task") as accesses:
         exec(code, variables)
     assert accesses == {}
+
+
+def read_shared_digests(directory, files):
+    read_digests(directory, files)
+    return {name: file.shared_digest for name, file in TASK_MODULES.get_data_files(TASK_NAME).items()}
+
+
+def test_host_with_a_cache_need_not_read_its_source(tmp_path):
+    statement = "cache = HERE / 'cache'; cache.exists() or cache.write_text((HERE / 'counts').read_text())"
+    source = build_source(constructor=f"{statement}; cache.read_text()")
+    first, restarted, other = (
+        read_shared_digests(tmp_path / host, source | {"counts": counts})
+        for host, counts in (("x", "1"), ("x", "1"), ("y", "2"))
+    )
+    assert describe_data_difference(first, restarted) == describe_data_difference(restarted, first) == ""
+    assert describe_data_difference(first, other).endswith("counts is changed")
+
+
+def test_log_of_both_hosts_hides_no_optional_file(tmp_path):
+    source = build_source(
+        module="(HERE / 'log').write_text(''); (HERE / 'a').exists() and open(HERE / 'a').close()"
+    )
+    digests = (
+        read_shared_digests(tmp_path / "x", source),
+        read_shared_digests(tmp_path / "y", source | {"a": ""}),
+    )
+    assert describe_data_difference(*digests).endswith("a is missing")
+
+
+def test_output_of_a_later_method_is_not_compared(tmp_path):
+    source = build_source(
+        module="def write_history(text): (HERE / 'history').write_text(text)",
+        constructor="(HERE / 'history').exists() and (HERE / 'history').read_text()",
+    )
+    with install_files(tmp_path, source):
+        for text in "123":
+            build_models()
+            sys.modules["study_task"].write_history(text)
+    assert read_digests(tmp_path, source) == {"history": UNCOMPARED_DIGEST}

@@ -110,7 +110,7 @@ class ClientWorker:
         self.chain = ClientChain(announcement.run_id, self._chain_files)
         self._chain_path = str(run_directory / CHAIN_FILE_NAME)
         self._sealed_labels = SealedLabels(run_directory)
-        self._sealed_gradients = SealedGradients(state_directory, announcement.run_id, announcement.code_key)
+        self._sealed_gradients = SealedGradients(state_directory, announcement.run_id, announcement.task_key)
         self._engine = engine
         scopes = LoadScopes(
             get_orders_directory(state_directory, announcement.run_id), announcement.code_key, is_within_hours

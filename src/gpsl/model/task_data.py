@@ -12,7 +12,7 @@ import re
 import sys
 import threading
 import traceback
-from collections.abc import Iterable, Iterator
+from collections.abc import Container, Iterable, Iterator
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -20,11 +20,13 @@ import torch
 
 from gpsl.model.object_kinds import is_installed_path
 from gpsl.model.task_code import SourceFile, is_task_file
-from gpsl.source_code import UNCOMPARED_DIGEST, hash_file
+from gpsl.source_code import CACHED_DIGEST, UNCOMPARED_DIGEST, hash_file
 
 _SOURCE_READERS = "importlib._bootstrap", "zipimport", "linecache", "tokenize", "gpsl.model.task_"
 """These modules read `.py` files to import or to display them."""
 _GENERATED_NAME = re.compile(r"\..*|__pycache__|.*\.(egg|dist)-info")
+_ANY_CONTENT = b"any content"
+"""In the marker of an output, such as a history of metrics, which may change again at any time."""
 
 
 class DataFile(NamedTuple):
@@ -32,6 +34,12 @@ class DataFile(NamedTuple):
     digest: bytes
     is_server_only: bool
     """Whether only `build_server_model` has read it, which no client calls."""
+    is_written: bool = False
+    """Whether this process has written it while it defined the model."""
+
+    @property
+    def shared_digest(self) -> bytes:
+        return CACHED_DIGEST if self.digest == UNCOMPARED_DIGEST and not self.is_written else self.digest
 
 
 class FileAccesses:
@@ -45,6 +53,14 @@ class FileAccesses:
         self._is_observing = False
         self._thread_id = 0
         self._task_module_name = ""
+        self._source_paths: set[str] = set()
+        self._own_directories: dict[Path, Path] = {}
+        self._marked_outputs: set[Path] = set()
+
+    def set_source_files(self, source_files: list[SourceFile]) -> None:
+        """From now on, mark what their code writes outside `record_accesses`."""
+        self._source_paths = {str(file.path) for file in source_files}
+        self._own_directories = _list_own_directories(source_files)
 
     @contextlib.contextmanager
     def record_accesses(self, task_module_name: str) -> Iterator[dict[Path, bool]]:
@@ -58,6 +74,7 @@ class FileAccesses:
             yield accesses
         finally:
             self._accesses, self._thread_id, self._task_module_name = outer
+            self._marked_outputs.clear()
 
     def get_write_count(self, path: Path) -> int:
         """Return how often this process has written or replaced `path` since the first call for it."""
@@ -100,6 +117,16 @@ class FileAccesses:
             self.written_modules.add(path)
         if accesses is not None and path.suffix != ".pyc" and (is_write or self._is_task_read(path)):
             accesses[path] = is_write or accesses.get(path, False)
+        elif accesses is None and path not in self._marked_outputs and "__pycache__" not in path.parts:
+            self._mark_output(path)
+
+    def _mark_output(self, path: Path) -> None:
+        frames = traceback.walk_stack(inspect.currentframe())
+        if not any(frame.f_code.co_filename in self._source_paths for frame, _ in frames):
+            return
+        if directory := _find_directory(path, self._own_directories):
+            self._marked_outputs.add(path)
+            _write_marker(path, directory, _ANY_CONTENT)
 
     def _is_task_read(self, path: Path) -> bool:
         """Return False for the loading of source code, and for what a library reads at its own import."""
@@ -124,7 +151,7 @@ def describe_data_files(
     """Return the accessed files of the directories of `source_files`, by a name that all hosts share."""
     prefixes, data_files = _list_own_directories(source_files), {}
     for path, is_written in accesses.items():
-        if not (directory := next((parent for parent in reversed(path.parents) if parent in prefixes), None)):
+        if not (directory := _find_directory(path, prefixes)):
             continue
         name = prefixes[directory] / path.relative_to(directory)
         is_library_file = is_installed_path(str(path)) and not is_installed_path(f"{directory}/")
@@ -132,20 +159,33 @@ def describe_data_files(
         if is_source or is_library_file or any(map(_GENERATED_NAME.fullmatch, name.parts)):
             continue
         if digest := _compute_digest(path, is_written, directory):
-            data_files[ascii(str(name))[1:-1]] = DataFile(path, digest, is_server_only)
+            data_files[ascii(str(name))[1:-1]] = DataFile(path, digest, is_server_only, is_written)
     return data_files
 
 
 def _compute_digest(path: Path, is_written: bool, directory: Path) -> bytes:
     """A marker among the bytecode lets later processes recognize written content as the Task's own."""
-    digest, name_digest = hash_file(path), hashlib.sha256(bytes(path.relative_to(directory))).hexdigest()
-    marker_path = directory / "__pycache__" / f"{name_digest}.written-by-task"
+    digest = hash_file(path)
+    if is_written and digest:
+        _write_marker(path, directory, digest)
     with contextlib.suppress(OSError):
-        if is_written and digest:
-            marker_path.parent.mkdir(exist_ok=True)
-            marker_path.write_bytes(digest)
-        is_written = is_written or marker_path.read_bytes() == digest
+        is_written = is_written or _get_marker_path(path, directory).read_bytes() in (digest, _ANY_CONTENT)
     return UNCOMPARED_DIGEST if is_written else digest
+
+
+def _get_marker_path(path: Path, directory: Path) -> Path:
+    name_digest = hashlib.sha256(bytes(path.relative_to(directory))).hexdigest()
+    return directory / "__pycache__" / f"{name_digest}.written-by-task"
+
+
+def _write_marker(path: Path, directory: Path, content: bytes) -> None:
+    with contextlib.suppress(OSError):
+        (marker_path := _get_marker_path(path, directory)).parent.mkdir(exist_ok=True)
+        marker_path.write_bytes(content)
+
+
+def _find_directory(path: Path, directories: Container[Path]) -> Path | None:
+    return next((parent for parent in reversed(path.parents) if parent in directories), None)
 
 
 def _list_own_directories(source_files: Iterable[SourceFile]) -> dict[Path, Path]:

@@ -70,6 +70,7 @@ class TaskModules:
         self._codes[module_name] = code = read_task_code(module_name, self._executed_files)
         self._files = {file.path: file for file in code.files}
         self._data_files[module_name] = describe_data_files(accesses, code.files)
+        self._accesses.set_source_files(code.files)
         self._add_import_directories()
         return module
 
@@ -92,7 +93,10 @@ class TaskModules:
                     f"the Task's file {name} has changed since this process first read it; restore it, or "
                     "restart the process"
                 )
-            files[name] = file._replace(is_server_only=earlier.is_server_only and is_server_only)
+            files[name] = file._replace(
+                is_server_only=earlier.is_server_only and is_server_only,
+                is_written=earlier.is_written or file.is_written,
+            )
 
     def get_data_digests(self, task_name: str) -> dict[str, str]:
         """Return those of the files that the Task has not written, for comparisons with stored ones."""

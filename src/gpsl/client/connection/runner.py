@@ -48,7 +48,7 @@ from gpsl.protocol import client_messages as wire
 from gpsl.protocol.masking import GradientMasker
 from gpsl.sampling.permutation import INDEX_DTYPE
 from gpsl.settings import ClusterSettings
-from gpsl.source_code import UNCOMPARED_DIGEST, describe_code_difference, describe_data_difference
+from gpsl.source_code import CACHED_DIGEST, describe_code_difference, describe_data_difference
 from gpsl.transport.compression import CpuBudget, FrameCodec
 from gpsl.transport.connection import Connection
 from gpsl.transport.dialing import Connector
@@ -469,9 +469,9 @@ def _check_data_files(announcement: wire.Announcement, data_dir: Path | None) ->
         return
     task_name = announcement.settings.training.task
     files = TASK_MODULES.get_data_files(task_name)
-    digests = {name: file.digest for name, file in files.items()}
+    digests = {name: file.shared_digest for name, file in files.items()}
     if data_dir and not any(f.path.is_relative_to(data_dir) for f in TASK_MODULES.get_code(task_name).files):
-        digests |= {name: UNCOMPARED_DIGEST for name, f in files.items() if f.path.is_relative_to(data_dir)}
+        digests |= {name: CACHED_DIGEST for name, f in files.items() if f.path.is_relative_to(data_dir)}
     if difference := describe_data_difference(digests, announcement.data_files):
         raise ConfigurationError(difference)
 

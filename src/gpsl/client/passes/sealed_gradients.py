@@ -1,4 +1,4 @@
-"""Keeps edited Task code from giving a sealed window another weight gradient, and so a second sum.
+"""Keeps other Task code or settings from giving a sealed window another weight gradient, so a second sum.
 
 The leader compares the activations and their gradients with the seal. Only the client can see that its
 backward pass has changed. So it stores a checksum of each window's result, which never leaves it.
@@ -58,8 +58,8 @@ class SealedGradients:
                 ) and code_hash != self._code_hash
                 if is_other_code and sealed_checksum != checksum:
                     raise DataError(
-                        "the changed Task code gives another weight gradient for a window whose sum may have "
-                        "been read; restore the code, or run `gpsl run accept-loss`"
+                        "a change of the Task's code or limits gives another weight gradient for a window "
+                        "whose sum may have been read; undo the change, or run `gpsl run accept-loss`"
                     )
             os.pwrite(descriptor, _SLOT.pack(FORMAT_VERSION, pass_id, self._code_hash, checksum), offset)
         finally:

@@ -56,6 +56,6 @@ def describe_model(model: SplitModel, run_id: bytes = b"") -> Prepared:
         task_files=code.file_digests,
         former_task_digest=code.former_digest,
         data_digests=TASK_MODULES.get_data_digests(training.task),
-        client_data_files={name: file.digest for name, file in data_files if not file.is_server_only},
+        client_data_files={name: file.shared_digest for name, file in data_files if not file.is_server_only},
         data_paths={name: str(file.path) for name, file in data_files},
     )
