@@ -27,6 +27,8 @@ from gpsl.model.object_kinds import (
 )
 
 HOOK_NAMES = ("_forward_hooks", "_forward_pre_hooks", "_backward_hooks", "_backward_pre_hooks")
+MAX_LIBRARY_OBJECTS = 32
+"""Only the nearest ones are searched, because a library's objects can lead to all others of the process."""
 _ATTRIBUTE_SCOPE, _KEY_SCOPE = "attribute", "key"
 _OPERATOR_NAMES = ("__call__", "__getitem__", "__setitem__", "__getattr__", "__iter__", "__next__", "__len__")
 _WRAPPED_NAMES: dict[type, tuple[str, ...]] = {
@@ -91,6 +93,7 @@ class CodeSearch:
         self._task, self._skipped_codes = task, skipped_codes
         self._module_classes = {cls for module in modules.values() for cls in type(module).__mro__}
         self._visited: set[Hashable] = set()
+        self._library_object_ids: set[int] = set()
         pending = [child for item in modules.items() for child in self._visit_module(*item)]
         pending += [_Reference("self", function) for function in functions]
         while pending := pending or self._list_new_references():
@@ -162,7 +165,7 @@ class CodeSearch:
             self._add_instance(path, value, kind.__mro__, ("__setitem__",))
         elif issubclass(kind, dict) and not use & Use.CONTENT:
             self._add_namespace(path, value, value, [])
-        elif is_helper_class(kind) and not self._is_library_resource(value):
+        elif is_helper_class(kind) and self._admit_object(value):
             self._add_instance(path, value, kind.__mro__, _OPERATOR_NAMES)
         elif kind is weakref.ref:  # Its call does not call the referent.
             return [_Reference(path, value())]
@@ -253,8 +256,14 @@ class CodeSearch:
         uses = self._uses.setdefault(scope, {})
         uses[name] = uses.get(name, use) | use
 
-    def _is_library_resource(self, value: object) -> bool:
-        return self._is_library(type(value).__module__) and is_process_local(value, self._task)
+    def _admit_object(self, value: object) -> bool:
+        """Return whether to search the attributes of `value`. Those of a library's resource are not."""
+        ids = self._library_object_ids
+        if id(value) in ids or not self._is_library(type(value).__module__):
+            return True
+        if len(ids) < MAX_LIBRARY_OBJECTS and not is_process_local(value, self._task):
+            ids.add(id(value))
+        return id(value) in ids
 
     def _is_library(self, module_name: str) -> bool:
         is_container = module_name.partition(".")[0] in UNSEARCHED_PACKAGES  # Such as `argparse.Namespace`.
