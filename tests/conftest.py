@@ -27,7 +27,7 @@ def pytest_configure(config):
 @pytest.fixture(autouse=True)
 def accept_new_labels_files():
     """Tests read a labels file just after they have written it. The processes that they start still wait."""
-    with mock.patch("gpsl.data.labels_file.MIN_FILE_AGE_S", 0.0):  # `monkeypatch` would be undone too late.
+    with mock.patch("gpsl.data.file_writes.MIN_FILE_AGE_S", 0.0):  # `monkeypatch` would be undone too late.
         yield
 
 

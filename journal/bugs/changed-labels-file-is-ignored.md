@@ -6,12 +6,12 @@ Case `changed_labels_file_is_ignored`, found by an independent test of the clini
 
 **Cause.** `ImageDataset` read the file only in its constructor.
 
-**Fix.** Between requests, and at most once a second, the client lets its datasets look at the file. A dataset keeps its indices, takes the corrected labels, and treats a removed row as a missing image.
-A missing or invalid file changes nothing. If the Task has modified `labels`, the client calls `load_dataset` again.
+**Fix.** Between requests, and at most once a second, the client lets its datasets look at the file. A dataset keeps its indices, and treats a removed row as a missing image.
+A missing or invalid file changes nothing. For a corrected label, the client [calls `load_dataset` again](corrected-label-bypasses-task-mapping.md).
 
 | Option | Result |
 | --- | --- |
-| Always call `load_dataset` again | Not built: it misses a wrapper without ids and a cached dataset, and a `random_split` of the changed file would lose other samples of the epoch. |
+| Call `load_dataset` on the whole new file | Not built: it misses a wrapper without ids and a cached dataset, and a `random_split` of the changed file would lose other samples of the epoch. |
 | Look at the file in each `__getitem__` | Not built: a change between two loads of one chunk looks like an in-place augmentation, whose refusal is final. |
 
 **Failed attempt.** The first version followed every change that kept one of the rows. An existing test writes overlapping tables to one path, and lost 8 of 17 samples.

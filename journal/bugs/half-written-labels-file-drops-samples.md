@@ -10,6 +10,6 @@ Case `half_written_labels_file_drops_samples`, found by an independent test of t
 
 **Rejected.** Waiting for every writer: a spreadsheet program keeps a complete file open. A file lease: only the owner may take one, and it also sees the Task's own temporary file.
 
-**Cost.** Not measured. A load within 2 s of a change waits, and one within 30 s lists the host's open files. A file that never rests for 2 s is never read. An export that pauses for longer than those times is still misread.
+**Cost.** Not measured. A load within 2 s of a change waits, and one within 30 s lists the host's open files. The wait is [bounded](open-labels-file-excludes-clinic.md). An export that pauses for longer than those times is still misread.
 
 **Test.** tests/data/test_labels_file.py.

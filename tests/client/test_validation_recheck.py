@@ -63,6 +63,20 @@ def test_replaced_labels_file_withdraws_the_upload_of_a_running_client(tmp_path,
     assert list_changed_ranges(worker, allocation) == [(0, 5)]
 
 
+def test_corrected_label_withdraws_the_upload_of_a_task_that_maps_labels(tmp_path, monkeypatch):
+    def load_dataset(_):
+        dataset = load_images(tmp_path, "labels.csv")
+        dataset.labels = dataset.labels.clamp(min=0)
+        return dataset
+
+    monkeypatch.setattr(labels_file, "MIN_UPDATE_INTERVAL_S", 0.0)
+    rows = write_clinic(tmp_path, 12, 6, seed=0)
+    allocation = upload_validation_rows(worker := start_validation_worker(tmp_path, load_dataset), 100)
+    replace_labels(tmp_path, [[name, 1 - first, second] for name, first, second in rows])
+    assert list_changed_ranges(worker, allocation) == [(0, 5)]
+    assert list_changed_ranges(worker, upload_validation_rows(worker, 100)) == []
+
+
 def test_renewed_key_withdraws_no_validation_rows(tmp_path):
     write_clinic(tmp_path, 12, 6, seed=0)
     allocation = upload_validation_rows(start_worker(tmp_path), max_rows=100)

@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 import torch
 from msgspec.structs import replace
-from torch.utils.data import Dataset
+from torch.utils.data import Dataset, Subset, random_split
 
 from gpsl.client.datasets import open_epochs
 from gpsl.client.passes import chunks
@@ -113,6 +113,42 @@ def test_preloaded_tail_is_checked_after_it_has_waited(worker, change_sample, mo
     is_readable = change_sample(worker._epochs.build_order(allocation)[10])
     actual = finish_job(worker.run_forward(create_work(allocation, [9, 10, 11], attempt=2)))
     check_new_reply(previous, actual, 1, is_readable)
+
+
+def map_unknown_labels(dataset):
+    dataset.labels[dataset.labels == -1] = 0
+    return dataset
+
+
+def select_known_labels(dataset):
+    return Subset(dataset, (dataset.labels >= 0).all(1).nonzero()[:, 0].tolist())
+
+
+def split_mapped_labels(dataset):
+    dataset.labels = dataset.labels.clamp(min=0)
+    return random_split(dataset, [0.8, 0.2], torch.Generator().manual_seed(0))[0]
+
+
+@pytest.mark.parametrize(
+    ("transform", "expected_label"),
+    [
+        (map_unknown_labels, 0),
+        (lambda dataset: WrapperWithoutIds(map_unknown_labels(dataset)), 0),
+        (split_mapped_labels, 0),
+        (select_known_labels, 1),
+        (lambda dataset: WrapperWithoutIds(select_known_labels(dataset)), 1),
+    ],
+)
+def test_correction_passes_through_the_task_and_loses_no_sample(
+    tmp_path, label_rows, transform, expected_label
+):
+    replace_labels(tmp_path, [[name, 1, other] for name, _, other in label_rows])
+    worker = start_worker(tmp_path, load_dataset=lambda _: transform(load_images(tmp_path, "labels.csv")))
+    allocation = commit_allocation(worker)
+    rows = [[name, -1, other] for name, _, other in label_rows]
+    replace_labels(tmp_path, rows + write_images(tmp_path, "added", 5, seed=1))
+    reply = finish_job(worker.run_forward(create_work(allocation, range(allocation.sample_count))))
+    assert np.frombuffer(reply.labels, np.float32)[::2].tolist() == [expected_label] * allocation.sample_count
 
 
 def test_confirmed_inventory_has_the_rows_that_were_added_meanwhile(tmp_path, label_rows):

@@ -1,14 +1,16 @@
-"""A labels file is read only when it is complete, and an existing dataset follows its later changes."""
+"""A labels file is read only when it is complete, and its later changes are tracked."""
 
 import copy
+import os
 import pickle
 import subprocess
 import sys
+import time
 from unittest import mock
 
 import pytest
 
-from gpsl.data import ImageDataset, labels_file
+from gpsl.data import ImageDataset, file_writes, labels_file
 from gpsl.data.image_files import UnreadableImageError
 from gpsl.data.labels import read_labels
 from gpsl.errors import ConfigurationError
@@ -18,8 +20,8 @@ from tests.cli.image_task import CLASSES, replace_labels, write_images, write_la
 @pytest.fixture
 def rows(tmp_path, monkeypatch):
     monkeypatch.setattr(labels_file, "MIN_UPDATE_INTERVAL_S", 0.0)
-    monkeypatch.setattr(labels_file, "WRITE_TIMEOUT_S", 0.0)
-    monkeypatch.setattr(labels_file, "POLL_INTERVAL_S", 0.0)
+    monkeypatch.setattr(file_writes, "WRITE_TIMEOUT_S", 0.0)
+    monkeypatch.setattr(file_writes, "POLL_INTERVAL_S", 0.0)
     rows = [[name, 0, 0] for name, *_ in write_images(tmp_path, "image", 4, seed=0)]
     replace_labels(tmp_path, rows)
     return rows
@@ -38,14 +40,13 @@ def list_labels(dataset):
 
 
 @pytest.mark.parametrize("copy_dataset", [copy.copy, copy.deepcopy, lambda d: pickle.loads(pickle.dumps(d))])
-def test_rows_are_corrected_removed_and_restored_at_their_indices(tmp_path, rows, copy_dataset):
+def test_rows_are_removed_and_restored_at_their_indices(tmp_path, rows, copy_dataset):
     dataset = copy_dataset(ImageDataset(tmp_path, CLASSES))
     versions = [dataset.get_sample_versions([index]) for index in range(4)]
     replace_labels(tmp_path, [["added.png", 1, 1], [rows[1][0], 1, 0], *rows[2:]])
-    assert dataset[1][1][0] == 0  # Consecutive loads must be equal.
-    assert list_labels(dataset) == [None, 1, 0, 0]
-    assert [dataset.get_sample_versions([i]) == versions[i] for i in range(4)] == [False, False, True, True]
-    assert not dataset.take_reload_request()
+    assert dataset[0][1][0] == 0  # Consecutive loads must be equal.
+    assert list_labels(dataset) == [None, 0, 0, 0]
+    assert [dataset.get_sample_versions([i]) == versions[i] for i in range(4)] == [False, True, True, True]
     replace_labels(tmp_path, rows)
     assert list_labels(dataset) == [0] * 4
 
@@ -63,7 +64,7 @@ def test_task_may_write_several_tables_to_one_path(tmp_path, rows):
     dataset = ImageDataset(tmp_path, CLASSES)
     write_labels(tmp_path / "labels.csv", [[rows[0][0], 1, 0]])
     assert [list_labels(ImageDataset(tmp_path, CLASSES)), list_labels(dataset)] == [[1], [0] * 4]
-    assert not dataset.has_new_labels_file()
+    assert not dataset.get_labels_file().has_new_version()
 
 
 def test_update_is_repeated_after_an_io_error(tmp_path, rows):
@@ -74,24 +75,73 @@ def test_update_is_repeated_after_an_io_error(tmp_path, rows):
     assert list_labels(dataset) == [None, 0, 0, 0]
 
 
-@pytest.mark.parametrize("is_in_place", [False, True])
-def test_labels_that_the_task_has_modified_need_a_reload(tmp_path, rows, is_in_place):
+def test_repeated_load_has_the_first_rows_with_their_current_labels(tmp_path, rows):
+    with labels_file.track_labels_files() as files:
+        first = ImageDataset(tmp_path, CLASSES)
+    first.labels.sub_(1)
+    replace_labels(tmp_path, [["added.png", 1, 1], [rows[1][0], 1, 0], *rows[2:]])
+    assert list_labels(first) == [None, -1, -1, -1] and labels_file.count_corrections(files) == 1
+    with labels_file.track_labels_files(files):
+        assert list_labels(ImageDataset(tmp_path, CLASSES)) == [None, 1, 0, 0]
+
+
+@pytest.mark.parametrize(("csv_prefix", "id_prefix"), [("export/", ""), ("", "./")])
+def test_row_is_removed_after_the_task_has_rewritten_its_path(tmp_path, rows, csv_prefix, id_prefix):
+    prefixed_rows = [[csv_prefix + name, *labels] for name, *labels in rows]
+    replace_labels(tmp_path, prefixed_rows)
     dataset = ImageDataset(tmp_path, CLASSES)
-    dataset.labels = dataset.labels.sub_(1) if is_in_place else dataset.labels - 1
-    replace_labels(tmp_path, [[rows[1][0], 1, 0], *rows[2:]])
-    assert list_labels(dataset) == [None, -1, -1, -1]
-    assert [dataset.take_reload_request() for _ in range(2)] == [True, False]
+    dataset.sample_ids = [id_prefix + name for name, *_ in reversed(rows)]
+    replace_labels(tmp_path, prefixed_rows[1:])
+    assert list_labels(dataset) == [0, 0, 0, None]
+
+
+def rewrite_labels(directory, rows, age_s):
+    """Another process rewrites `labels.csv` in place."""
+    write_labels(directory / "labels.tmp", rows)
+    subprocess.run(["cp", "labels.tmp", "labels.csv"], cwd=directory, check=True)
+    os.utime(directory / "labels.csv", (time.time() - age_s,) * 2)
+
+
+@pytest.mark.parametrize(
+    ("removed_index", "age_s", "is_removed"), [(3, 60, False), (3, 600, True), (0, 3, False), (0, 60, True)]
+)
+def test_removal_in_place_waits_for_an_invisible_writer(tmp_path, rows, removed_index, age_s, is_removed):
+    dataset = ImageDataset(tmp_path, CLASSES)
+    rewrite_labels(tmp_path, rows[:removed_index] + rows[removed_index + 1 :], age_s)
+    assert (list_labels(dataset)[removed_index] is None) == is_removed
+    rewrite_labels(tmp_path, rows, 3)
+    assert list_labels(dataset) == [0] * 4
+
+
+def test_file_of_this_process_is_read_at_once(tmp_path, rows, monkeypatch):
+    monkeypatch.setattr(file_writes, "MIN_FILE_AGE_S", 600.0)
+    ImageDataset(tmp_path, CLASSES)
+    write_labels(tmp_path / "generated.csv", rows)
+    assert len(ImageDataset(tmp_path, CLASSES, labels_file="generated.csv")) == len(rows)
+
+
+def test_no_writer_blocks_the_loads_indefinitely(tmp_path, rows, monkeypatch):
+    monkeypatch.setattr(file_writes, "MIN_FILE_AGE_S", 600.0)
+    monkeypatch.setattr(file_writes, "_has_other_writer", lambda _: True)
+    ImageDataset(tmp_path, CLASSES)
+    rewrite_labels(tmp_path, [*rows, ["added.png", 1, 1]], 0)
+    assert len(ImageDataset(tmp_path, CLASSES)) == 5
+    rewrite_labels(tmp_path, rows, 0)
+    with pytest.raises(ConfigurationError, match="still being written"):
+        ImageDataset(tmp_path, CLASSES)
+    monkeypatch.setattr(file_writes, "MAX_WRITE_DURATION_S", 0.0)
+    assert len(ImageDataset(tmp_path, CLASSES)) == 4
 
 
 @pytest.mark.parametrize("age_s", [0, -3600])
 def test_file_that_has_just_changed_is_not_read(tmp_path, rows, monkeypatch, age_s):
-    monkeypatch.setattr(labels_file, "MIN_FILE_AGE_S", 600.0)
+    monkeypatch.setattr(file_writes, "MIN_FILE_AGE_S", 600.0)
     dataset = ImageDataset(tmp_path, CLASSES)
     replace_labels(tmp_path, rows[:2], age_s)
     assert list_labels(dataset) == [0] * 4
     with pytest.raises(ConfigurationError, match="still being written"):
         ImageDataset(tmp_path, CLASSES)
-    monkeypatch.setattr(labels_file, "MIN_FILE_AGE_S", 0.0)
+    monkeypatch.setattr(file_writes, "MIN_FILE_AGE_S", 0.0)
     assert list_labels(dataset) == [0, 0, None, None]
 
 
@@ -102,15 +152,17 @@ def test_file_that_changes_during_the_read_is_read_again(tmp_path, rows, monkeyp
             replace_labels(tmp_path, rows)
         return table
 
-    monkeypatch.setattr(labels_file, "WRITE_TIMEOUT_S", 600.0)
+    monkeypatch.setattr(file_writes, "WRITE_TIMEOUT_S", 600.0)
     replace_labels(tmp_path, rows[:2])
-    assert len(labels_file.LabelsFile(tmp_path / "labels.csv", read_table).table.paths) == len(rows)
+    assert len(file_writes.WriteMonitor(tmp_path / "labels.csv").wait_for_read(read_table)[0].paths) == len(
+        rows
+    )
 
 
 @pytest.mark.skipif(sys.platform != "linux", reason="needs /proc")
 @pytest.mark.parametrize(("mode", "age_s", "is_read"), [("a", 60, False), ("a", 3600, True), ("r", 60, True)])
 def test_file_that_another_process_is_writing_is_not_read(tmp_path, rows, monkeypatch, mode, age_s, is_read):
-    monkeypatch.setattr(labels_file, "MIN_OPEN_FILE_AGE_S", 1800.0)
+    monkeypatch.setattr(file_writes, "MIN_OPEN_FILE_AGE_S", 1800.0)
     replace_labels(tmp_path, rows, age_s)
     with (tmp_path / "labels.csv").open(mode):
         dataset = ImageDataset(tmp_path, CLASSES)  # A Task may keep its own temporary file open.

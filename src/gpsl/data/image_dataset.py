@@ -13,7 +13,7 @@ from torch.utils.data import Dataset
 
 from gpsl.data.image_files import UnreadableImageError, is_large_file, load_image
 from gpsl.data.labels import read_labels
-from gpsl.data.labels_file import LabelsFile
+from gpsl.data.labels_file import LabelsFile, open_labels_file
 from gpsl.data.patients import ImagePatients
 from gpsl.data.pixel_cache import load_cached_pixels
 from gpsl.data.pixel_digests import report_pixels
@@ -28,7 +28,7 @@ class ImageDataset(Dataset[tuple[torch.Tensor, torch.Tensor]]):
     `transform`. Labels are float32 in the order of `class_names`: 1, 0, or -1 for unknown.
 
     Construction reads only the CSV file. Indexing raises UnreadableImageError for a missing or corrupt image.
-    In a client, the dataset follows that file's later corrections and removals (`gpsl.data.labels_file`).
+    In a client, so does an image whose row is removed from that file later (`gpsl.data.labels_file`).
     """
 
     sample_ids: list[str]
@@ -42,7 +42,6 @@ class ImageDataset(Dataset[tuple[torch.Tensor, torch.Tensor]]):
 
     _prefetchers: tuple[Prefetcher[NDArray[np.float32]], ...] = ()
     _labels_file: LabelsFile | None = None
-    _reported_change_count = 0
     _patients: ImagePatients | None = None
 
     def __init__(
@@ -77,8 +76,8 @@ class ImageDataset(Dataset[tuple[torch.Tensor, torch.Tensor]]):
             other_findings,
             patient_column,
         )
-        self._labels_file = LabelsFile(self.directory / labels_file, read_table)
-        self.sample_ids, self.labels, cells, column = self._labels_file.table
+        self._labels_file = open_labels_file(self.directory / labels_file, read_table)
+        self.sample_ids, self.labels, cells, column, _ = self._labels_file.copy_table()
         self._patients = ImagePatients(self.directory, self.sample_ids, cells, column)
         self.class_names = list(class_names)
 
@@ -125,22 +124,8 @@ class ImageDataset(Dataset[tuple[torch.Tensor, torch.Tensor]]):
             [(self._read_file_version(index), self.labels[index].tolist()) for index in indices]
         ).encode()
 
-    def has_new_labels_file(self) -> bool:
-        """Return whether a new dataset would read another version of the file, which may have new rows."""
-        return bool(self._labels_file and self._labels_file.has_new_version())
-
-    def take_reload_request(self) -> bool:
-        """Return True once after each change of the file that only the Task's own code can apply."""
-        if (file := self._labels_file) is None:
-            return False
-        file.update_table()
-        is_changed, self._reported_change_count = (
-            file.change_count > self._reported_change_count,
-            file.change_count,
-        )
-        return is_changed and (
-            self.stores_samples or self.labels is not file.table.labels or file.is_table_modified()
-        )
+    def get_labels_file(self) -> LabelsFile | None:
+        return self._labels_file
 
     @contextlib.contextmanager
     def prefetch_samples(self, indices: Iterable[int]) -> Iterator[None]:
@@ -170,11 +155,7 @@ class ImageDataset(Dataset[tuple[torch.Tensor, torch.Tensor]]):
         return load_image(self._get_path(index), self.height, self.width)
 
     def _is_removed(self, index: int) -> bool:
-        """Apply any change of the labels file first."""
-        if (file := self._labels_file) is None:
-            return False
-        file.update_table()
-        return self.sample_ids[index] in file.removed_paths
+        return bool(self._labels_file and self._labels_file.is_removed(self.sample_ids[index]))
 
     def _read_file_version(self, index: int) -> tuple[int, int, int] | None:
         if self._is_removed(index):

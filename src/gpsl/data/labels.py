@@ -56,6 +56,8 @@ class LabelTable(NamedTuple):
     patients: list[str | None] | None
     """The normalized cells, with any placeholders. None if the file has no patient column."""
     patient_column: PatientColumn
+    last_path: str
+    """That of the file's last row, or empty."""
 
 
 class _Row(NamedTuple):
@@ -125,7 +127,8 @@ def read_labels(
     patients = [row.patient for row in sorted_rows] if patient_name else None
     line_numbers = [row.line_number for row in sorted_rows] if patient_name else []
     column = PatientColumn(csv_path, header, patient_name, bool(patient_column), line_numbers)
-    return LabelTable(paths, _fill_blanks(csv_path, labels, class_names, blank_label), patients, column)
+    labels = _fill_blanks(csv_path, labels, class_names, blank_label)
+    return LabelTable(paths, labels, patients, column, next(reversed(row_by_path), ""))
 
 
 def compute_masked_bce_loss(logits: torch.Tensor, labels: torch.Tensor) -> torch.Tensor:

@@ -1,153 +1,187 @@
-"""Reads a labels file only when it is complete, and applies its later changes to an existing dataset.
+"""Reads a labels file only when it is complete, and tracks its later changes.
 
 Rules:
-- A file is being written for `MIN_FILE_AGE_S` after a change, or for `MIN_OPEN_FILE_AGE_S` while another
-  process has it open for writing.
-- The rows of a dataset keep their indices. A later table corrects their labels and removes or restores
-  them, and its new rows wait for the next dataset.
+- A dataset's labels never change, because only the Task knows how it maps or filters them. A correction
+  increases `correction_count`, and the client then repeats the Task's load within `track_labels_files`.
+- A repeated load gets the rows of the first one with their current labels, so it splits them as before.
+- A row is removed only if a complete file lacks it. Its image is then unreadable in every dataset.
 - A missing or invalid file changes nothing. Neither does one that this process has written, because a Task
   may write several tables to one path.
-- A dataset changes only at its first use after `allow_label_updates`, so consecutive loads are repeatable.
+- A row is removed only at the first use after `allow_label_updates`, so consecutive loads are repeatable.
 """
 
 import contextlib
-import glob
+import contextvars
+import functools
 import logging
 import math
-import os
-import stat
 import time
-from collections.abc import Callable
+from collections.abc import Iterator, Sequence
 from pathlib import Path
-from typing import NamedTuple
 
 import torch
 
+from gpsl.data.file_writes import MIN_OPEN_FILE_AGE_S, FileVersion, get_write_monitor, read_version
 from gpsl.data.labels import LabelTable
 from gpsl.errors import ConfigurationError
 from gpsl.model.task_modules import TASK_MODULES
 
 logger = logging.getLogger(__name__)
 
-MIN_FILE_AGE_S = 2.0
-MIN_OPEN_FILE_AGE_S = 30.0
-"""A spreadsheet program keeps a complete file open."""
-WRITE_TIMEOUT_S = 5.0
-POLL_INTERVAL_S = 0.25
+MIN_TRUNCATED_FILE_AGE_S = 300.0
+"""A file that was rewritten in place, and lacks its last row, is probably an unfinished export."""
 MIN_UPDATE_INTERVAL_S = 1.0
 
 _updates_allowed_at = -math.inf
+_TRACKED_FILES: contextvars.ContextVar[tuple[Sequence["LabelsFile"], list["LabelsFile"]] | None] = (
+    contextvars.ContextVar("tracked_labels_files", default=None)
+)
 
 
-class _FileVersion(NamedTuple):
-    inode: int
-    byte_count: int
-    modified_at_ns: int
-
-
-def allow_label_updates() -> float:
-    """Let each `LabelsFile` look for a change of its file at its next use. Return since when."""
+def allow_label_updates() -> None:
+    """Let each `LabelsFile` look for a change of its file at its next use."""
     global _updates_allowed_at
     if (now := time.monotonic()) >= _updates_allowed_at + MIN_UPDATE_INTERVAL_S:
         _updates_allowed_at = now
-    return _updates_allowed_at
+
+
+@contextlib.contextmanager
+def track_labels_files(former_files: Sequence["LabelsFile"] = ()) -> Iterator[list["LabelsFile"]]:
+    """Yield the files that the block opens. It gets the rows of `former_files`, an earlier block's result."""
+    files: list[LabelsFile] = []
+    token = _TRACKED_FILES.set((former_files, files))
+    try:
+        yield files
+    finally:
+        _TRACKED_FILES.reset(token)
+
+
+def count_corrections(files: Sequence["LabelsFile"]) -> int:
+    for file in files:
+        file.update_table()
+    return sum(file.correction_count for file in files)
+
+
+def open_labels_file(path: Path, read_table: "functools.partial[LabelTable]") -> "LabelsFile":
+    former_files, files = _TRACKED_FILES.get() or ((), [])
+    table, version = get_write_monitor(path).wait_for_read(read_table)
+    file = former_files[len(files)] if len(files) < len(former_files) else None
+    if not (file and file.repeat_read(read_table, table, version)):
+        file = LabelsFile(path, read_table, table, version)
+    files.append(file)
+    return file
 
 
 class LabelsFile:
-    def __init__(self, path: Path, read_table: Callable[[], LabelTable]) -> None:
-        self._path, self._read_table = path, read_table
-        self._observed_version, self._observed_at = _read_version(path), time.monotonic()
-        deadline = self._observed_at + WRITE_TIMEOUT_S
-        while (table := self._read_complete_table()) is None:
-            if time.monotonic() > deadline:
-                raise ConfigurationError(
-                    f"{path} is still being written; replace it by renaming a complete file"
-                )
-            time.sleep(POLL_INTERVAL_S)
-        self.table = table
-        """The first one. Later corrections are applied to its labels, unless the Task has modified it."""
-        self.removed_paths: set[str] = set()
-        self.change_count = 0
-        """The number of later tables that have corrected, removed or restored a row."""
-        self._paths, self._labels = list(table.paths), table.labels.clone()
-        self._first_version = self._read_version = self._observed_version
+    def __init__(
+        self,
+        path: Path,
+        read_table: "functools.partial[LabelTable]",
+        table: LabelTable,
+        version: FileVersion | None,
+    ) -> None:
+        self._path, self._read_table, self._table = path, read_table, table
+        self.correction_count = 0
+        """The number of later tables that have corrected a label."""
+        self._removed_paths: set[str] = set()
+        self._removed_suffixes: set[str] = set()
+        self._first_version = self._read_version = self._applied_version = version
+        self._last_path = table.last_path
+        self._pending_table: LabelTable | None = None
+        self._pending_until = 0.0
         self._updated_at = _updates_allowed_at
         self._write_count = TASK_MODULES.get_write_count(path)
         self._last_error = ""
 
+    def copy_table(self) -> LabelTable:
+        """Return the first table's rows with their current labels. The Task may modify the result."""
+        return self._table._replace(paths=list(self._table.paths), labels=self._table.labels.clone())
+
     def has_new_version(self) -> bool:
         return self._is_replaced(self._first_version)
 
-    def is_table_modified(self) -> bool:
-        return self.table.paths != self._paths or not torch.equal(self.table.labels, self._labels)
+    def is_removed(self, path: str) -> bool:
+        """The Task may have added leading directories to `path`, or removed some."""
+        self.update_table()
+        if not self._removed_paths or path in self._path_set:
+            return path in self._removed_paths
+        suffixes = _list_suffixes(path)
+        if path not in self._removed_suffixes and self._removed_paths.isdisjoint(suffixes):
+            return False
+        kept_paths = self._path_set - self._removed_paths
+        return kept_paths.isdisjoint(suffixes) and not any(kept.endswith(f"/{path}") for kept in kept_paths)
+
+    def repeat_read(
+        self, read_table: "functools.partial[LabelTable]", table: LabelTable, version: FileVersion | None
+    ) -> bool:
+        """Take `table` as an update, unless it has other arguments or this process has written it."""
+        if repr(read_table.args) != repr(self._read_table.args) or self._is_rewritten_by_task():
+            return False
+        if version != self._read_version:
+            self._set_pending_table(table, version)
+        self._apply_pending_table()
+        return True
 
     def update_table(self) -> None:
         if self._updated_at == _updates_allowed_at:
             return
         self._updated_at = _updates_allowed_at
-        if not self._is_replaced(self._read_version):
+        if self._is_replaced(self._read_version):
+            self._pending_table, version = None, read_version(self._path)
+            try:
+                if result := get_write_monitor(self._path).try_read(self._read_table):
+                    self._set_pending_table(*result)
+            except ConfigurationError as error:
+                if not isinstance(error.__cause__, OSError):
+                    self._read_version = version
+                if str(error) != self._last_error:
+                    logger.warning("the epoch keeps its previous labels: %s", error)
+                self._last_error = str(error)
+        self._apply_pending_table()
+
+    @functools.cached_property
+    def _path_set(self) -> set[str]:
+        return set(self._table.paths)
+
+    def _is_rewritten_by_task(self) -> bool:
+        return TASK_MODULES.get_write_count(self._path) != self._write_count
+
+    def _is_replaced(self, version: FileVersion | None) -> bool:
+        return read_version(self._path) not in (None, version) and not self._is_rewritten_by_task()
+
+    def _set_pending_table(self, table: LabelTable, version: FileVersion | None) -> None:
+        """A removal waits if the file was rewritten in place, because the writer may be invisible."""
+        self._pending_table, self._read_version, self._pending_until = table, version, 0.0
+        paths, applied = set(table.paths), self._applied_version
+        is_in_place = version and applied and version.inode == applied.inode
+        if is_in_place and not self._path_set - self._removed_paths <= paths:
+            min_age_s = MIN_OPEN_FILE_AGE_S if self._last_path in paths else MIN_TRUNCATED_FILE_AGE_S
+            self._pending_until = time.monotonic() + min_age_s - get_write_monitor(self._path).measure_age_s()
+
+    def _apply_pending_table(self) -> None:
+        table = self._pending_table
+        if not table or time.monotonic() < self._pending_until:
             return
-        try:
-            if table := self._read_complete_table():
-                self._read_version = self._observed_version
-                self._apply_table(table)
-        except ConfigurationError as error:
-            if not isinstance(error.__cause__, OSError):
-                self._read_version = self._observed_version
-            if str(error) != self._last_error:
-                logger.warning("the epoch keeps its previous labels: %s", error)
-            self._last_error = str(error)
-
-    def _is_replaced(self, version: _FileVersion | None) -> bool:
-        is_changed = _read_version(self._path) not in (None, version)
-        return is_changed and TASK_MODULES.get_write_count(self._path) == self._write_count
-
-    def _read_complete_table(self) -> LabelTable | None:
-        """Return None if the file is being written."""
-        if (version := _read_version(self._path)) != self._observed_version:
-            self._observed_version, self._observed_at = version, time.monotonic()
-        if version:  # Its modification time is in the future if a file server's clock is ahead.
-            age_s = max(time.time() - version.modified_at_ns / 1e9, time.monotonic() - self._observed_at)
-            if age_s < MIN_FILE_AGE_S or (age_s < MIN_OPEN_FILE_AGE_S and _has_other_writer(self._path)):
-                return None
-        table = self._read_table()
-        return table if _read_version(self._path) == version else None
-
-    def _apply_table(self, table: LabelTable) -> None:
+        self._pending_table, self._applied_version = None, self._read_version
+        self._last_path = table.last_path
         row_by_path = {path: row for row, path in enumerate(table.paths)}
-        rows = torch.tensor([row_by_path.get(path, -1) for path in self._paths], dtype=torch.int64)
-        is_listed, labels = rows >= 0, self._labels.clone()
+        rows = torch.tensor([row_by_path.get(path, -1) for path in self._table.paths], dtype=torch.int64)
+        is_listed, labels = rows >= 0, self._table.labels.clone()
         labels[is_listed] = table.labels[rows[is_listed]]
-        removed_paths = set(self._paths) - row_by_path.keys()
-        if removed_paths == self.removed_paths and torch.equal(labels, self._labels):
-            return
-        corrected_count = int((labels != self._labels).any(1).sum())
-        logger.info(
-            "%s has changed: %d rows have other labels, and %d are removed",
-            self._path,
-            corrected_count,
-            len(removed_paths),
-        )
-        if not self.is_table_modified():
-            self.table.labels.copy_(labels)
-        self._labels, self.removed_paths = labels, removed_paths
-        self.change_count += 1
+        removed_paths = self._path_set - row_by_path.keys()
+        corrected_count = int((labels != self._table.labels).any(1).sum())
+        if corrected_count or removed_paths != self._removed_paths:
+            logger.info(
+                "%s has changed: %d rows have other labels, and %d are removed",
+                self._path,
+                corrected_count,
+                len(removed_paths),
+            )
+        self._table, self._removed_paths = self._table._replace(labels=labels), removed_paths
+        self._removed_suffixes = {suffix for path in removed_paths for suffix in _list_suffixes(path)}
+        self.correction_count += bool(corrected_count)
 
 
-def _read_version(path: Path) -> _FileVersion | None:
-    try:
-        status = path.stat()
-    except (OSError, ValueError):
-        return None
-    return _FileVersion(status.st_ino, status.st_size, status.st_mtime_ns)
-
-
-def _has_other_writer(path: Path) -> bool:
-    """Only the processes that this user may inspect on this host are visible."""
-    real_path, own_prefix = os.path.realpath(path), f"/proc/{os.getpid()}/"
-    for link in glob.iglob("/proc/[0-9]*/fd/*"):
-        with contextlib.suppress(OSError):
-            is_open = os.readlink(link) == real_path and not link.startswith(own_prefix)
-            if is_open and os.lstat(link).st_mode & stat.S_IWUSR:
-                return True
-    return False
+def _list_suffixes(path: str) -> list[str]:
+    parts = str(path).split("/")
+    return ["/".join(parts[start:]) for start in range(len(parts))]

@@ -4,6 +4,7 @@ That is at its import, in its constructor and in its model builders. Such a file
 much a part of the Task as its code. A file that the Task writes is a cache or a log, and is not compared.
 """
 
+import collections
 import contextlib
 import hashlib
 import inspect
@@ -22,6 +23,7 @@ from gpsl.model.object_kinds import is_installed_path
 from gpsl.model.task_code import SourceFile, is_task_file
 from gpsl.source_code import CACHED_DIGEST, UNCOMPARED_DIGEST, hash_file
 
+RECENT_WRITE_COUNT = 64
 _SOURCE_READERS = "importlib._bootstrap", "zipimport", "linecache", "tokenize", "gpsl.model.task_"
 """These modules read `.py` files to import or to display them."""
 _GENERATED_NAME = re.compile(r"\..*|__pycache__|.*\.(egg|dist)-info")
@@ -50,6 +52,7 @@ class FileAccesses:
         """The `.py` files that this process has generated."""
         self._accesses: dict[Path, bool] | None = None
         self._write_counts: dict[Path, int] = {}
+        self._recent_writes: collections.deque[Path] = collections.deque(maxlen=RECENT_WRITE_COUNT)
         self._is_observing = False
         self._thread_id = 0
         self._task_module_name = ""
@@ -81,6 +84,11 @@ class FileAccesses:
         self._start_observing()
         return self._write_counts.setdefault(Path(os.path.abspath(path)), 0)
 
+    def has_recent_write(self, path: Path) -> bool:
+        """Return whether `path` is among the last `RECENT_WRITE_COUNT` files that this process wrote."""
+        self._start_observing()
+        return Path(os.path.abspath(path)) in self._recent_writes.copy()
+
     def _start_observing(self) -> None:
         if not self._is_observing:
             self._is_observing = True
@@ -111,6 +119,8 @@ class FileAccesses:
             path = Path(os.path.abspath(os.fsdecode(file)))
         except OSError:  # The working directory was deleted, so the call fails too.
             return
+        if is_write:
+            self._recent_writes.append(path)
         if is_write and path in self._write_counts:
             self._write_counts[path] += 1
         if is_write and path.suffix == ".py":

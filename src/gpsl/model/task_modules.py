@@ -49,6 +49,9 @@ class TaskModules:
         self.import_observers = weakref.WeakSet[ImportObserver]()
         """They enclose each import of a Task's module that a method makes."""
 
+    def has_recent_write(self, path: Path) -> bool:
+        return self._accesses.has_recent_write(path)
+
     def get_write_count(self, path: Path) -> int:
         return self._accesses.get_write_count(path)
 

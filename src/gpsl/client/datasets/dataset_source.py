@@ -15,6 +15,7 @@ from gpsl.client.datasets.row_fingerprints import RowFingerprints
 from gpsl.client.datasets.row_reader import RowReader, convert_base_exception
 from gpsl.client.datasets.sample_search import compute_signature
 from gpsl.client.passes.engine import ClientEngine
+from gpsl.data.labels_file import LabelsFile, track_labels_files
 from gpsl.model.randomness import encode_generator_states, seed_generators
 from gpsl.model.split_rules import select_split_rules
 from gpsl.model.task import ClientContext, Task
@@ -32,6 +33,8 @@ class DatasetSource:
     has_former_split: bool = False
     """Whether the client keeps a split of 0.5.0, even if a later release has started the run."""
     scopes: LoadScopes = dataclasses.field(default_factory=LoadScopes)
+    labels_files: list[LabelsFile] = dataclasses.field(default_factory=list)
+    """Those that the last `load_dataset` call has opened."""
     _is_validation_random: bool = False
     """Whether `load_validation_dataset` itself has drawn random numbers."""
     _deterministic_epoch: int | None = None
@@ -105,10 +108,10 @@ class DatasetSource:
 
     def bind_load(self, epoch: int) -> Callable[[], Dataset[Any]]:
         """Return a function that repeats the calls that have just opened `epoch`."""
-        return functools.partial(self._repeat_load, epoch, self._get_seed_epoch(epoch))
+        return functools.partial(self._repeat_load, epoch, self._get_seed_epoch(epoch), self.labels_files)
 
-    def _repeat_load(self, epoch: int, seed_epoch: int) -> Dataset[Any]:
-        dataset, _ = self.call_load_dataset(epoch, seed_epoch)
+    def _repeat_load(self, epoch: int, seed_epoch: int, former_files: Sequence[LabelsFile]) -> Dataset[Any]:
+        dataset, _ = self.call_load_dataset(epoch, seed_epoch, former_files)
         self._try_load_validation_dataset()
         return dataset
 
@@ -128,7 +131,9 @@ class DatasetSource:
             self._is_validation_random |= self._encode_states() != initial_states
             self.is_split_random |= self._is_validation_random
 
-    def call_load_dataset(self, epoch: int, seed_epoch: int) -> tuple[Dataset[Any], bool]:
+    def call_load_dataset(
+        self, epoch: int, seed_epoch: int, former_files: Sequence[LabelsFile] = ()
+    ) -> tuple[Dataset[Any], bool]:
         """Return the dataset, and whether loading it drew random numbers."""
         task, initial_states = self.engine.task, self._seed_construction(seed_epoch)
         attributes = dict(vars(task))
@@ -137,6 +142,7 @@ class DatasetSource:
         with (
             self._report_duration(),
             select_split_rules(self.has_former_split),
+            track_labels_files(former_files) as self.labels_files,
             self.engine.forbid_weight_changes("load_dataset"),
             self.engine.server_values.forbid_changes("load_dataset"),
         ):

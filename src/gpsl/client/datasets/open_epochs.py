@@ -10,8 +10,10 @@ variable or a file. The client does not search for such changes. Instead:
 """
 
 import contextlib
+import copy
 import dataclasses
 import functools
+import logging
 import time
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
@@ -23,7 +25,7 @@ from msgspec.structs import replace
 from torch.utils.data import Dataset
 
 from gpsl.client.datasets.content_probes import is_other_content, probe_content
-from gpsl.client.datasets.dataset_layers import copy_wrappers, has_row_numbers_as_ids, iterate_base_datasets
+from gpsl.client.datasets.dataset_layers import copy_wrappers, has_row_numbers_as_ids
 from gpsl.client.datasets.dataset_parts import DatasetParts, find_dataset_parts
 from gpsl.client.datasets.dataset_source import DatasetSource
 from gpsl.client.datasets.row_reader import RowReader
@@ -47,13 +49,15 @@ from gpsl.client.passes.pass_cache import ChunkKey
 from gpsl.client.state_file import StateFile
 from gpsl.client.validation.split_listing import SplitListing
 from gpsl.client.validation.split_store import SplitStore
-from gpsl.data.labels_file import allow_label_updates
+from gpsl.data.labels_file import LabelsFile, allow_label_updates, count_corrections
 from gpsl.data.pixel_digests import ImageSize
 from gpsl.errors import DataError, DatasetLoadError, TaskError
 from gpsl.ledger.commands import Allocation
 from gpsl.model.loading import convert_task_errors
 from gpsl.sampling.draws import Array
 from gpsl.sampling.permutation import build_sample_order
+
+logger = logging.getLogger(__name__)
 
 MIN_RELOAD_INTERVAL_S = 10.0
 RELOAD_INTERVAL_FACTOR = 10
@@ -78,7 +82,12 @@ class EpochData:
     call_count: int = 0
     """`DatasetSource.call_count` when the epoch was last selected."""
     needs_load: bool = False
-    """Whether the last repetition of the load has failed, or the labels have changed since."""
+    """Whether the last repetition of the load has failed."""
+    labels_files: list[LabelsFile] = dataclasses.field(default_factory=list)
+    """Those that the first load has opened. `repeat_load` gets their rows, with the current labels."""
+    correction_count: int = 0
+    """`count_corrections(labels_files)` at the last load for corrected labels."""
+    correction_retry_at: float = 0.0
     content_probes: bytes = b""
     """The content probes of `current_list`, once an inventory has reported them."""
     label_magnitude: float = 0.0
@@ -116,16 +125,8 @@ class EpochData:
         if not getattr(self.dataset, "has_fixed_order", False):
             self.initial_fingerprints = compute_signature(self.loader).fingerprints
 
-    def list_image_datasets(self) -> list[Any]:
-        """`ImageDataset` cannot be imported without the `images` extra."""
-        bases = iterate_base_datasets(self.dataset)
-        return [base for base in bases if hasattr(type(base), "take_reload_request")]
-
     def may_be_outdated(self) -> bool:
-        datasets = self.list_image_datasets()
-        return time.monotonic() >= self.reload_at or any(
-            dataset.has_new_labels_file() for dataset in datasets
-        )
+        return time.monotonic() >= self.reload_at or any(file.has_new_version() for file in self.labels_files)
 
     def is_unreadable(self, index: int) -> bool:
         return self.loader.check_row(self.committed_list.get_rows(np.array(index)).item()) is not None
@@ -150,7 +151,6 @@ class OpenEpochs:
         """The head candidates that may be unreadable, by epoch, list digest and index. The value is True if
         only the augmentation failed, which no check shows. An inventory checks the others."""
         self._training_epoch = 0
-        self._labels_updated_at: float | None = None
         self._use_log: UseLog | None = None
         """The last one that was opened. It remembers a refusal through a new load."""
 
@@ -180,12 +180,38 @@ class OpenEpochs:
 
     def update_labels(self) -> None:
         """Apply the changes of labels files. Call it between requests, since each needs repeatable loads."""
-        if (allowed_at := allow_label_updates()) == self._labels_updated_at:
-            return
-        self._labels_updated_at = allowed_at
-        for data in self.data_by_epoch.values():
-            for dataset in data.list_image_datasets():
-                data.needs_load |= dataset.take_reload_request() and data.current_list.ids is not None
+        allow_label_updates()
+        epochs = sorted(
+            self.data_by_epoch, key=self.source.is_last_loaded
+        )  # The selected one stays selected.
+        for data in map(self.data_by_epoch.__getitem__, epochs):
+            is_corrected = count_corrections(data.labels_files) != data.correction_count
+            if is_corrected and (started_at := time.monotonic()) >= data.correction_retry_at:
+                try:
+                    self._load_corrected_labels(data)
+                except (DataError, TaskError, SampleListChangedError, OSError) as error:
+                    logger.warning("cannot load the corrected labels of epoch %d: %s", data.epoch, error)
+                    data.correction_retry_at = _compute_reload_time(started_at)
+
+    def _load_corrected_labels(self, data: EpochData) -> None:
+        """Keep the former dataset if the new one lacks a sample, as after a split by label."""
+        candidate = copy.copy(data)
+        self.source.set_last_loaded(data.epoch)
+        with _convert_load_errors():
+            self._set_dataset(candidate, data.repeat_load())
+        if _has_all_samples(candidate, data):
+            candidate.record_fingerprints()
+            candidate.content_probes, candidate.call_count = b"", self.source.call_count
+            candidate.needs_load, candidate.found_samples = False, None
+            if data.allocation:
+                self._apply_allocation(candidate, data.allocation)
+            vars(data).update(vars(candidate))
+        else:
+            logger.warning(
+                "load_dataset selects other samples from the corrected labels, so epoch %d keeps its labels",
+                data.epoch,
+            )
+        data.correction_count = sum(file.correction_count for file in data.labels_files)
 
     def set_training_epoch(self, epoch: int) -> None:
         """Delete the use logs that no request can need. A client may upload far ahead of `epoch`."""
@@ -201,12 +227,11 @@ class OpenEpochs:
         started_at = time.monotonic()
         with _convert_load_errors():
             dataset = self.splits.load_training_dataset(epoch)
-            data = EpochData(epoch, self.source.bind_load(epoch))
+            data = EpochData(epoch, self.source.bind_load(epoch), labels_files=self.source.labels_files)
             self._set_dataset(data, dataset)
         if data.current_list.ids is not None:
             data.record_fingerprints()
-        now = time.monotonic()
-        data.reload_at = now + max(MIN_RELOAD_INTERVAL_S, RELOAD_INTERVAL_FACTOR * (now - started_at))
+        data.reload_at = _compute_reload_time(started_at)
         data.call_count = self.source.call_count
         data.split_listings[data.current_list.digest] = self.splits.list_split(
             data.loader.dataset if data.current_list.ids is None else dataset
@@ -397,6 +422,21 @@ class OpenEpochs:
         if self._use_log is None:
             self._use_log = UseLog(path, self._is_synced)
         return self._use_log
+
+
+def _compute_reload_time(started_at: float) -> float:
+    now = time.monotonic()
+    return now + max(MIN_RELOAD_INTERVAL_S, RELOAD_INTERVAL_FACTOR * (now - started_at))
+
+
+def _has_all_samples(candidate: EpochData, data: EpochData) -> bool:
+    """Without ids, the samples of `data` must also be in the same rows of `candidate`."""
+    if data.current_list.ids is not None:
+        return set(data.current_list.ids) <= set(candidate.current_list.ids or ())
+    if candidate.loader.row_count != data.loader.row_count:
+        return False
+    former = data.initial_fingerprints or compute_signature(data.loader).fingerprints
+    return not list_changed_inputs(former, compute_fingerprints(candidate.loader, list(former)))
 
 
 @contextlib.contextmanager

@@ -7,6 +7,7 @@ from collections.abc import Generator, Iterator
 
 import numpy as np
 
+from gpsl.client.datasets.dataset_layers import iterate_base_datasets
 from gpsl.client.datasets.dataset_source import DatasetSource
 from gpsl.client.datasets.sample_keys import describe_row
 from gpsl.client.datasets.sample_loader import SampleLoader
@@ -17,6 +18,7 @@ from gpsl.client.validation.result_keys import ResultKeys
 from gpsl.client.validation.split_store import SplitStore
 from gpsl.client.validation.upload_checksums import LoadedRows, UploadChecksums
 from gpsl.client.validation.validation_filter import ValidationFilter
+from gpsl.data.labels_file import LabelsFile, count_corrections, track_labels_files
 from gpsl.data.pixel_digests import PixelCollector
 from gpsl.errors import DataError
 from gpsl.ledger.layout import Layout
@@ -40,6 +42,9 @@ class ValidationPass:
         self._fingerprints: dict[int, bytes] = {}
         self._ids: list[str] = []
         self._load_count = 0
+        self._labels_files: list[LabelsFile] = []
+        self._correction_count = 0
+        """`count_corrections(_labels_files)` when the dataset was loaded."""
 
     def check_dataset(self) -> None:
         """Raise if it does not load. A loaded one is kept, so a repeated offer repeats no slow load."""
@@ -106,6 +111,9 @@ class ValidationPass:
     def compare_upload(self, upload_id: int) -> Iterator[bool]:
         """Yield whether each further chunk of an upload is unchanged. Raise `DataError` during an outage."""
         loader = self._validation_loader
+        if loader and count_corrections(self._labels_files) != self._correction_count:
+            yield False  # The next upload loads the dataset again.
+            return
 
         def load_rows(rows: Array) -> LoadedRows | None:
             assert loader
@@ -122,10 +130,15 @@ class ValidationPass:
         if not self._source.has_validation:
             return None
         with convert_task_errors("load_validation_dataset"):
-            dataset = self._source.load_validation_dataset()
+            with track_labels_files() as files:
+                dataset = self._source.load_validation_dataset()
             if dataset is None:
                 return None
             loader = SampleLoader(dataset, self._engine)
+        for base in iterate_base_datasets(dataset):  # `load_dataset` may have created it.
+            if hasattr(type(base), "get_labels_file") and (file := base.get_labels_file()):
+                files.append(file)
+        self._labels_files, self._correction_count = files, sum(file.correction_count for file in files)
         self._fingerprints, self._ids = compute_signature(loader).fingerprints, self._list_ids(loader)
         if self._salt is not None:
             self._keys = ResultKeys(self._source, dataset, self._salt)
