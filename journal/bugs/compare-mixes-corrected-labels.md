@@ -11,4 +11,4 @@ A label in the key was rejected: it would leave no sample in common with a store
 
 **Test.** `test_samples_with_corrected_labels_are_omitted_and_counted` in tests/planning/test_comparison.py.
 
-**Cost.** The command imports PyTorch and decodes both results once more. Not measured. Two Tasks with different classes of equal number share only the samples on which those agree.
+**Cost.** See compare-omits-other-predictions.md. Two Tasks with different classes of equal number share only the samples on which those agree.

@@ -1,7 +1,10 @@
 """The trainer's per-sample results give each Task's own metrics on the samples that two runs share."""
 
+from pathlib import Path
+
 import pytest
 import torch
+from msgspec.structs import replace
 
 import gpsl
 from gpsl.client.passes.engine import ClientEngine
@@ -156,13 +159,31 @@ def test_samples_with_corrected_labels_are_omitted_and_counted(task):
         compare_evaluations(first, evaluate_scores("b", [range(40)], task=task))
 
 
-def test_labels_of_different_sizes_are_not_compared(monkeypatch):
+def test_labels_of_different_sizes_are_not_compared():
     first = evaluate_scores("a", [range(50)])
-    monkeypatch.setattr(
-        SelectingTask, "select_metric_inputs", lambda _, x, y: (x["logits"].repeat(1, 2), y.repeat(1, 2))
-    )
-    result = compare_evaluations(first, evaluate_scores("b", [range(50)], task="SelectingTask"))
-    assert (result.pooled.sample_count, result.relabeled_count) == (50, None)
+    second = first._replace(results=replace(first.results, label_value_count=2))
+    result = compare_evaluations(first, second)
+    assert (first.results.label_value_count, result.pooled.sample_count) == (1, 50)
+    assert result.relabeled_count is None
+
+
+def test_results_of_format_1_are_compared_without_their_labels():
+    current = evaluate_scores("a", [range(50)])
+    path = Path(__file__).parents[1] / "compatibility" / "sample_results_1.msgpack"
+    former = current._replace(results=decode_sample_results(path.read_bytes()))
+    for sides in ((former, current), (current, former)):
+        result = compare_evaluations(*sides)
+        assert (result.pooled.sample_count, result.relabeled_count) == (50, None)
+        assert result.pooled.metrics["auroc_mean"].difference == 0
+
+
+def test_selected_predictions_do_not_count_as_labels(monkeypatch):
+    monkeypatch.setattr(SelectingTask, "select_metric_inputs", lambda _, x, y: (y, x["logits"]))
+    monkeypatch.setattr(SelectingTask, "compute_metrics", lambda _, y, x: compute_default_metrics(x, y))
+    labels = torch.cat([1 - LABELS[:40], LABELS[40:]])
+    first = evaluate_scores("a", [range(300)], task="SelectingTask", labels=labels)
+    result = compare_evaluations(first, evaluate_scores("b", [range(300)], task="SelectingTask"))
+    assert (result.pooled.sample_count, result.relabeled_count) == (260, 40)
 
 
 @pytest.mark.parametrize("patient_sizes", [(1, 50), (50, 1)])

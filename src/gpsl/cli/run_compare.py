@@ -65,7 +65,8 @@ def compare_runs(
         print_lines(f"note: only the default metrics are compared, because {problem}", to_stderr=True)
     if comparison.relabeled_count is None:
         print_lines(
-            "note: the two Tasks' labels differ in size, so samples with corrected labels are not detected",
+            "note: samples with corrected labels are not detected, because the two Tasks' labels differ in "
+            "size, or release 0.5.0 stored a result; `gpsl evaluate` both exports with the same labels",
             to_stderr=True,
         )
     if not comparison.pooled.metrics:

@@ -37,34 +37,20 @@ def pair_samples(first: Mapping[int, bytes], second: Mapping[int, bytes]) -> Pai
 
 
 def find_equal_labels(first: SampleResults, second: SampleResults, pairs: Pairs) -> Array | None:
-    """Return the mask of the `pairs` with equal labels, or None if the two Tasks' labels differ in size."""
-    a, b = _decode_labels(first)[pairs.first_rows], _decode_labels(second)[pairs.second_rows]
-    if a.shape != b.shape:
+    """Return the mask of the `pairs` with equal labels, or None if labels are unknown or differ in size."""
+    if (
+        not (first.label_digests and second.label_digests)
+        or first.label_value_count != second.label_value_count
+    ):
         return None
-    mask: Array = ((a == b) | (np.isnan(a) & np.isnan(b))).all(axis=1)
+    a, b = (np.frombuffer(side.label_digests, "<u8") for side in (first, second))
+    mask: Array = a[pairs.first_rows] == b[pairs.second_rows]
     return mask
 
 
 def list_first_rows(keys: Mapping[int, bytes]) -> dict[int, int]:
     starts = np.cumsum([0, *(len(value) // KEY_BYTES for value in keys.values())])
     return dict(zip(keys, starts.tolist(), strict=False))
-
-
-def _decode_labels(results: SampleResults) -> Array:
-    """Return one row for each sample. It is float32, so that a Task's choice of dtype has no effect."""
-    import torch
-    from torch.utils._pytree import tree_leaves
-
-    from gpsl.model.state.codec import decode_tree
-
-    leaves = tree_leaves(decode_tree(results.inputs)[1])
-    row_count = sum(map(len, results.keys.values())) // KEY_BYTES
-    columns = [
-        (torch.view_as_real(leaf) if leaf.is_complex() else leaf).reshape(row_count, -1).float()
-        for leaf in leaves
-        if leaf is not None
-    ]
-    return torch.cat([torch.zeros(row_count, 0), *columns], dim=1).numpy()
 
 
 def _identify_samples(keys: Array) -> Array:

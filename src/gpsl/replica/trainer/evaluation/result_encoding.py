@@ -1,6 +1,9 @@
 """Encodes an evaluation's outputs and labels as `SampleResults`, for the clients that have sent keys."""
 
+import hashlib
+
 import msgspec
+import torch
 from torch.utils._pytree import tree_leaves
 
 from gpsl.errors import TaskError
@@ -41,4 +44,17 @@ def encode_sample_results(rows: ValidationRows, pooled: PooledMetrics, clients: 
         raise TaskError(f"a sample has over {MAX_VALUES_PER_SAMPLE:,} output and label values; {remedy}")
     if len(tree_leaves(decode_tree(content := encode_tree(inputs)))) != len(leaves):
         raise TaskError("the outputs have a container that is not a dict, a list or a tuple")
-    return msgspec.msgpack.encode(SampleResults(SAMPLE_RESULTS_FORMAT_VERSION, keys, content, row_leaves))
+    digests, label_value_count = (
+        b"".join(_hash_labels(x.labels) for x in batches),
+        batches[0].labels[0].numel(),
+    )
+    return msgspec.msgpack.encode(
+        SampleResults(SAMPLE_RESULTS_FORMAT_VERSION, keys, content, row_leaves, digests, label_value_count)
+    )
+
+
+def _hash_labels(labels: torch.Tensor) -> bytes:
+    """Hash each row as float32, so that the dtype, the sign of 0 and the bits of a NaN have no effect."""
+    values = (torch.view_as_real(labels) if labels.is_complex() else labels).detach().cpu().float()
+    rows = torch.where(values.isnan(), torch.nan, values + 0.0).numpy()
+    return b"".join(hashlib.sha256(row.tobytes()).digest()[:8] for row in rows)
