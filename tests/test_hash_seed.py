@@ -20,16 +20,16 @@ def send_hash(config: EmptyConfig, connection):
     connection.sendall(str(hash("label")).encode())
 
 
-def test_children_have_one_seed_whatever_their_parent_has(monkeypatch):
+def test_children_have_the_default_seed_or_a_fixed_one_of_their_parent(monkeypatch):
     monkeypatch.setenv("PYTHONPATH", os.getcwd())
-    hashes = set()
-    for seed in ("random", "7"):
+    hashes = []
+    for seed in ("random", "0", "7", "7"):
         monkeypatch.setenv("PYTHONHASHSEED", seed)
         child = start_child("hash", f"{__name__}:send_hash", EmptyConfig())
         with child.socket:
-            hashes.add(int(child.socket.recv(100)))
+            hashes.append(int(child.socket.recv(100)))
         child.process.wait()
-    assert len(hashes) == 1
+    assert hashes[0] == hashes[1] != hashes[2] == hashes[3]
 
 
 @pytest.mark.skipif(sys.platform != "linux", reason="it reads the process name from /proc")
@@ -45,7 +45,7 @@ def test_command_has_one_seed_and_keeps_its_process_name(tmp_path, command):
         subprocess.check_output(
             [script, *command.split(), "--help"], env=os.environ | {"PYTHONHASHSEED": seed}, text=True
         ).splitlines()[-1]
-        for seed in ("random", "7")
+        for seed in ("random", "0")
     }
     (line,) = lines
     assert line.startswith("hash") and line.endswith(script.name)

@@ -11,3 +11,5 @@ Case `hash_seed_changes_weights`, found by an independent comparison of Tasks wi
 **Test.** tests/test_hash_seed.py.
 
 **Cost.** Those commands import the command line's modules twice, and `gpsl --version` takes 0.2 s. A peer with a valid certificate could choose colliding dictionary keys.
+
+**Failed attempt.** Overriding a number that the user had set. An upgrade then permuted the classes of a run with `PYTHONHASHSEED=42` on every host (`upgrade_overrides_user_hash_seed`). Such a number now stays, and hosts with different numbers are not detected.

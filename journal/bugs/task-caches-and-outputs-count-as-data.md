@@ -13,3 +13,5 @@ Cases: `cache_hides_source_file`, `own_history_file_fails_evaluation`. Found by 
 **Cost.** A stale cache is still not compared. One walk of the stack for each file that a Task's process opens for writing. Not measured.
 
 **Tests.** The last three in tests/model/test_task_data.py.
+
+**Follow-up.** A cache in a hidden or outside directory is invisible to that rule (`hidden_cache_directory_refuses_client`). So a client also hashes an announced file that it has not read. A client without such a cache is still refused by a restarted leader that has one.

@@ -8,9 +8,14 @@ import os
 import sys
 from pathlib import Path
 
-HASH_SEED_ENVIRONMENT = {"PYTHONHASHSEED": "0"}
 PROCESS_NAME_PATH = Path("/proc/self/comm")
 _NAME_VARIABLE = "GPSL_PROCESS_NAME"
+
+
+def get_hash_seed_environment() -> dict[str, str]:
+    """A seed that the user has fixed stays, since a run in progress may depend on it."""
+    seed = os.environ.get("PYTHONHASHSEED", "")
+    return {"PYTHONHASHSEED": seed if seed.isdecimal() else "0"}
 
 
 def restart_with_fixed_hash_seed() -> None:
@@ -19,11 +24,11 @@ def restart_with_fixed_hash_seed() -> None:
         with contextlib.suppress(OSError):
             PROCESS_NAME_PATH.write_bytes(os.fsencode(name))
         return
-    arguments = sys.argv[1:]
-    if HASH_SEED_ENVIRONMENT.items() <= os.environ.items() or sys.orig_argv[-len(arguments) :] != arguments:
+    arguments, variables = sys.argv[1:], get_hash_seed_environment()
+    if variables.items() <= os.environ.items() or sys.orig_argv[-len(arguments) :] != arguments:
         return
     name = "gpsl"
     with contextlib.suppress(OSError):
         name = os.fsdecode(PROCESS_NAME_PATH.read_bytes().removesuffix(b"\n"))
-    environment = {**os.environ, **HASH_SEED_ENVIRONMENT, _NAME_VARIABLE: name}
+    environment = {**os.environ, **variables, _NAME_VARIABLE: name}
     os.execve(sys.executable, [sys.executable, *sys.orig_argv[1:]], environment)

@@ -31,7 +31,7 @@ import msgspec
 import uvloop
 
 from gpsl.errors import GpslError
-from gpsl.hash_seed import HASH_SEED_ENVIRONMENT
+from gpsl.hash_seed import get_hash_seed_environment
 from gpsl.logs import configure_logging, isolate_loggers
 from gpsl.memory_files import create_memory_file
 from gpsl.working_directory import get_start_directory, pin_start_directory
@@ -96,7 +96,7 @@ def start_child(
             stdout=log_file,
             stderr=log_file,
             pass_fds=[child_socket.fileno(), *shared_descriptors],
-            env=_CHILD_ENVIRONMENT | dict(os.environ) | HASH_SEED_ENVIRONMENT,
+            env=_CHILD_ENVIRONMENT | dict(os.environ) | get_hash_seed_environment(),
             start_new_session=has_own_session,
             process_group=0 if log_file and not has_own_session else None,
         )

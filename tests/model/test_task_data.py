@@ -11,7 +11,7 @@ from gpsl.deployment.packages.archive import encode_archive, install_temporarily
 from gpsl.errors import TaskError, TaskRuleError
 from gpsl.ledger.commands import Build
 from gpsl.model.loading import build_client_model, build_server_model, import_task_class, load_task
-from gpsl.model.task_data import FileAccesses
+from gpsl.model.task_data import FileAccesses, find_own_file
 from gpsl.model.task_modules import TASK_MODULES
 from gpsl.settings import RunSettings, TrainingSettings
 from gpsl.source_code import UNCOMPARED_DIGEST, describe_data_difference
@@ -256,3 +256,11 @@ def test_output_of_a_later_method_is_not_compared(tmp_path):
             build_models()
             sys.modules["study_task"].write_history(text)
     assert read_digests(tmp_path, source) == {"history": UNCOMPARED_DIGEST}
+
+
+def test_only_a_visible_file_of_the_tasks_directory_is_found_by_name(tmp_path):
+    write_files(tmp_path, {"outside": ""})
+    read_digests(tmp_path / "x", build_source() | {"tables/a": "", ".env": ""})
+    names = "tables/a", "absent", ".env", "../outside", str(tmp_path / "outside")
+    paths = [find_own_file(name, TASK_MODULES.get_code(TASK_NAME).files) for name in names]
+    assert paths == [tmp_path / "x/tables/a", None, None, None, None]

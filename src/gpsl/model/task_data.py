@@ -198,6 +198,19 @@ def _find_directory(path: Path, directories: Container[Path]) -> Path | None:
     return next((parent for parent in reversed(path.parents) if parent in directories), None)
 
 
+def find_own_file(name: str, source_files: list[SourceFile]) -> Path | None:
+    """Return the path of the data file `name` in the directories of `source_files`, if it exists."""
+    if any(_GENERATED_NAME.fullmatch(part) for part in Path(name).parts) or os.path.isabs(name):
+        return None
+    directories = _list_own_directories(source_files).items()
+    paths = (
+        path / Path(name).relative_to(prefix)
+        for path, prefix in directories
+        if Path(name).is_relative_to(prefix)
+    )
+    return next(filter(os.path.isfile, paths), None)
+
+
 def _list_own_directories(source_files: Iterable[SourceFile]) -> dict[Path, Path]:
     """Map each directory to its path below the entry of `sys.path`. Libraries share an installed entry."""
     prefixes = {}

@@ -43,12 +43,13 @@ from gpsl.deployment.revocation_file import RevocationFile
 from gpsl.errors import ConfigurationError, GpslError
 from gpsl.model.loading import import_task_class
 from gpsl.model.task import ClientContext
+from gpsl.model.task_data import find_own_file
 from gpsl.model.task_modules import TASK_MODULES
 from gpsl.protocol import client_messages as wire
 from gpsl.protocol.masking import GradientMasker
 from gpsl.sampling.permutation import INDEX_DTYPE
 from gpsl.settings import ClusterSettings
-from gpsl.source_code import CACHED_DIGEST, describe_code_difference, describe_data_difference
+from gpsl.source_code import CACHED_DIGEST, describe_code_difference, describe_data_difference, hash_file
 from gpsl.transport.compression import CpuBudget, FrameCodec
 from gpsl.transport.connection import Connection
 from gpsl.transport.dialing import Connector
@@ -472,6 +473,10 @@ def _check_data_files(announcement: wire.Announcement, data_dir: Path | None) ->
     digests = {name: file.shared_digest for name, file in files.items()}
     if data_dir and not any(f.path.is_relative_to(data_dir) for f in TASK_MODULES.get_code(task_name).files):
         digests |= {name: CACHED_DIGEST for name, f in files.items() if f.path.is_relative_to(data_dir)}
+    for name in announcement.data_files.keys() - digests.keys():  # A cache elsewhere may have replaced it.
+        path = find_own_file(name, TASK_MODULES.get_code(task_name).files)
+        if path and not (data_dir and path.resolve().is_relative_to(data_dir.resolve())):
+            digests[name] = hash_file(path)
     if difference := describe_data_difference(digests, announcement.data_files):
         raise ConfigurationError(difference)
 

@@ -28,6 +28,8 @@ class Use:
     MUTATION = 32
     ACCUMULATION = 64
     """As in `x += 1` and `x.append(1)`."""
+    ANY_ITEM = 128
+    """Accompanies `CONTENT` unless the value is only an argument, as in a loop or with a computed key."""
     READ = CONTENT | MEMBER | METADATA | CALL
     WRITE = ASSIGNMENT | MUTATION | ACCUMULATION
 
@@ -130,11 +132,13 @@ class _Scanner:
             case ast.Subscript(owner) if owner is node:  # An item has no name, so its use counts.
                 use = self.classify_use(parent)
                 mutation = Use.MUTATION if use & (Use.ASSIGNMENT | Use.MUTATION) else 0
-                content = Use.CONTENT if use & Use.READ else 0
+                content = Use.CONTENT | Use.ANY_ITEM if use & Use.READ else 0
                 return mutation | content | (use & (Use.CALL | Use.ACCUMULATION))
             case ast.Attribute(_, member):
                 return self._classify_member(parent, member)
-        return Use.CONTENT
+            case ast.Call() | ast.keyword(str()):
+                return Use.CONTENT
+        return Use.CONTENT | Use.ANY_ITEM
 
     def _classify_member(self, node: ast.AST, member: str) -> int:
         call = self.parents[node]
@@ -146,7 +150,7 @@ class _Scanner:
             return Use.ACCUMULATION
         if isinstance(self.parents[call], ast.Expr):  # The result is discarded.
             return Use.MUTATION
-        use = Use.MEMBER if self.get_name(call) else Use.CONTENT
+        use = Use.MEMBER if self.get_name(call) else Use.CONTENT | Use.ANY_ITEM
         return use | Use.MUTATION if member in ("setdefault", "pop") or member.endswith("_") else use
 
     def _get_kind(self, owner: ast.AST) -> Kind:

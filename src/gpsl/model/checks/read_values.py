@@ -29,7 +29,7 @@ from gpsl.model.checks.code_search import (
 )
 from gpsl.model.checks.hidden_state import is_procedure
 from gpsl.model.checks.name_uses import Use
-from gpsl.model.object_kinds import MAX_SEARCHED_ITEMS, is_process_local
+from gpsl.model.object_kinds import MAX_SEARCHED_ITEMS, is_helper_class, is_process_local, list_slot_names
 from gpsl.protocol.checksum import compute_checksum, split_bytes
 
 COMPARED_BYTES_PER_CALL = 2**24
@@ -95,6 +95,7 @@ class ReadValues:
             path.lstrip("."): describe_value(values.get(path, [])) or None
             for path in sorted(fingerprints.keys() | self._initial_fingerprints.keys())
             if fingerprints.get(path) != self._initial_fingerprints.get(path)
+            if not self._has_equal_replacements(path, values.get(path, []), fingerprints.get(path, []))
             if not any(map(self._is_log_file, values.get(path, ())))
         }
 
@@ -145,12 +146,12 @@ class ReadValues:
     ) -> Iterator[tuple[str, object]]:
         """Yield `value`, or those of its entries that the code names, unless it is a log or a cache."""
         path, kind = f"{prefix}.{name}", type(value)
-        if use == Use.CONTENT and kind in (bool, int, float):
+        if use & ~Use.ANY_ITEM == Use.CONTENT and kind in (bool, int, float):
             yield path, value
             return
         if use & Use.ASSIGNMENT and (is_library or not self._step_uses.get(name, 0) & Use.WRITE):
             return
-        if issubclass(kind, dict) and (is_library or use & Use.WRITE or not use & Use.CONTENT):
+        if issubclass(kind, dict) and (is_library or use & Use.WRITE or self._is_read_by_keys(value, use)):
             uses = self._key_uses(kind)
             for key in (key for key in uses if dict.__contains__(value, key) and depth < _MAX_DEPTH):
                 yield from self._iterate_values(path, key, value[key], uses[key], is_library, depth + 1)
@@ -166,6 +167,48 @@ class ReadValues:
             return
         if not is_library or issubclass(kind, (*_SCALAR_TYPES, torch.Tensor, tuple)):
             yield path, value
+
+    def _is_read_by_keys(self, value: dict[Any, Any], use: int) -> bool:
+        """A dict whose keys the code names, and which it otherwise only passes on, is a configuration."""
+        return not use & Use.CONTENT or (
+            not use & Use.ANY_ITEM
+            and any(dict.__contains__(value, key) for key in self._key_uses(type(value)))
+        )
+
+    def _has_equal_replacements(self, path: str, values: list[Any], fingerprints: Any) -> bool:
+        """Return whether `path` differs only in objects that were created again with equal attributes."""
+        former_values = self._initial_values.get(path, [])
+        former_fingerprints: Any = self._initial_fingerprints.get(path, [])
+        return len(former_values) == len(values) and all(
+            old == new or (old == id(former) and self._is_equal_object(former, value))
+            for former, value, old, new in zip(
+                former_values, values, former_fingerprints, fingerprints, strict=True
+            )
+        )
+
+    def _is_equal_object(self, first: Any, second: Any, depth: int = 0) -> bool:
+        """A new parameter is never equal, because the optimizer has the former one."""
+        if first is second:
+            return True
+        kind: Any = type(first)
+        if kind is not type(second) or depth > _MAX_DEPTH or isinstance(first, nn.Parameter | type):
+            return False
+        if isinstance(first, _ARRAY_TYPES):
+            return self._compute_array_fingerprint(first) == self._compute_array_fingerprint(second)
+        if isinstance(first, _VALUE_TYPES):
+            return repr(first) == repr(second)
+        if isinstance(first, _CONTAINER_TYPES):
+            items = list_items(first), list_items(second)
+        elif isinstance(first, types.FunctionType):
+            has_state = first.__closure__ or first.__defaults__ or first.__kwdefaults__
+            return first.__code__ is second.__code__ and not has_state
+        elif is_helper_class(kind) and hasattr(first, "__dict__") and not list_slot_names(kind):  # type: ignore[arg-type]
+            items = list_items(vars(first)), list_items(vars(second))
+        else:
+            return False
+        return len(items[0]) == len(items[1]) and all(
+            self._is_equal_object(*pair, depth + 1) for pair in zip(*items, strict=True)
+        )
 
     def _compute_fingerprints(self, values: dict[str, list[Any]]) -> dict[str, object]:
         return {path: [self._compute_fingerprint(x) for x in items] for path, items in values.items()}
