@@ -186,6 +186,10 @@ def describe_loss(loss: "GuardedLoss") -> list[str]:
             for name, count in loss.missing_sample_counts.items()
         ),
         *(f"{name}: every sample that it cannot read" for name in loss.unreadable_clients),
+        *(
+            f"{name}: the unreadable samples that it is retrying, at least {count:,}"
+            for name, count in loss.retried_sample_counts.items()
+        ),
         *["the samples of the steps that cannot be repeated"] * bool(loss.sealed_attempt),
     ]
 

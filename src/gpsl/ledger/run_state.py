@@ -134,8 +134,8 @@ class RunState(msgspec.Struct):
     """By client, for consecutive epochs from `next_epoch_index` on."""
     recounts: dict[int, bytes] = {}
     """By client, its `RecordRecount` for the provisional epoch."""
-    margin_reduction_counts: dict[int, int] = {}
-    """By client, the number of `ReduceLimitMargin` entries."""
+    clients_without_margin: set[int] = set()
+    """Those that have a `ReduceLimitMargin` entry."""
     publication: commands.PublishWeights | None = None
     validation_uploads: dict[int, list[commands.ValidationUpload]] = {}
     """By client, oldest first."""

@@ -95,6 +95,8 @@ class GuardedLoss(msgspec.Struct):
     unreadable_clients: list[str] = []
     sealed_attempt: int = 0
     """If not 0, the sealed windows cannot be repeated. The first of them was sealed in this attempt."""
+    retried_sample_counts: dict[str, int] = {}
+    """The estimated number of unreadable samples that each client is retrying."""
 
 
 class AwaitedClient(msgspec.Struct):

@@ -1,6 +1,7 @@
 """How long an evaluation waits for a client, and which results count for early stopping."""
 
 import itertools
+from unittest.mock import Mock
 
 import pytest
 import torch
@@ -122,6 +123,17 @@ def test_final_evaluation_awaits_the_hours_of_a_client_unless_the_run_is_stopped
     assert (finish_evaluation(leader, evaluation) is not None) is is_stopped
     leader.now += 1
     assert finish_evaluation(leader, evaluation).missing_clients == [1]
+
+
+def test_client_whose_rows_are_stored_does_not_block_an_evaluation():
+    leader = Leader(depth=1)
+    reader = Mock(find_upload=lambda client, digest: Mock() if client == 1 else None)
+    evaluation = Evaluation(7, leader.run, leader.run.latest_checkpoint, leader, leader.sessions, reader)
+    evaluation.handle_trainer_reply(trainer.EvaluationBegun(7, memoryview(leader.weights)))
+    leader.now = 20.0
+    assert evaluation.get_blocking_clients() == ({0}, 20.0)
+    send_reply(evaluation, 0)
+    assert evaluation.get_blocking_clients() == (set(), 0.0) and evaluation.get_awaited_clients() == {1}
 
 
 def test_timeout_accumulates_over_the_periods_of_a_client():

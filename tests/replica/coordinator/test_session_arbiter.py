@@ -18,6 +18,9 @@ class Leader:
         self.sessions = Sessions(self, Mock())
         self.arbiter = SessionArbiter(self.sessions, lambda: self.now, get_timeout_s=lambda: 300)
 
+    def get_time(self):
+        return self.now
+
     def send_to_gateway(self, gateway, command):
         self.commands.append((gateway, command))
 

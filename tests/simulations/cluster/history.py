@@ -54,8 +54,8 @@ class History:
         """The waits for permanently failed clients that a raised timeout or a continuation has added.
         The key admits two for each client and epoch, so a loop of departures cannot extend a deadline."""
         self.unreadable_report_times = {}
-        self._last_training_run = None
         """When each client has last sent `UnreadableSamples`."""
+        self._last_training_run = None
         self._simulation = simulation
         self._cluster = simulation.cluster
         self._coverage = simulation.coverage
@@ -254,7 +254,14 @@ class History:
                 self.runs[command.run_id] = self.runs.pop(command.run_id)
             case commands.ChangeSettings(is_for_suspended_run=True):
                 require(self.run.is_finished, f"{command} skips an evaluation in progress")
+                require(self.run is not self._last_training_run, f"{command} has no suspended run")
                 self._last_training_run.check_command(command, entry)
+            case commands.ChangeSettings():
+                require(
+                    not (self.run.is_evaluation and self.run.is_stopped),
+                    f"{command} changes an evaluation that has ended, and not the suspended run",
+                )
+                self.run.check_command(command, entry)
             case _:
                 self.run.check_command(command, entry)
         for departure in command.departures if isinstance(command, commands.DepartClients) else ():

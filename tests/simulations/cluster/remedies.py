@@ -70,7 +70,7 @@ class RemedyInjector(StoreFaultInjector):
             return
         names = [entry.client for entry in leader.awaited if simulation._is_unavailable(int(entry.client))]
         waiting_s = min(leader.awaited[0].waiting_s, self._scheduler.now - self._last_remedy_at)
-        is_retrying = leader.optional_loss and leader.optional_loss.unreadable_clients
+        is_retrying = leader.optional_loss and leader.optional_loss.retried_sample_counts
         if not names and waiting_s < (MAX_RETRY_WAIT_S if is_retrying else MAX_HEALTHY_WAIT_S):
             return
         self._last_remedy_at = self._scheduler.now

@@ -56,6 +56,18 @@ def test_final_evaluation_covers_a_client_whose_hours_end_before_its_reply(monke
     assert [r.missing_clients for r in list_commands(simulation, commands.RecordEvaluation)] == [[]]
 
 
+def test_final_evaluation_times_out_a_client_whose_hours_lie_outside_those_of_the_run(monkeypatch):
+    delay_validation(monkeypatch, 10**6)
+    change = api.ChangeSettings({"training_hours": "00:00:20-24:00", "time_zone": "UTC"})
+    monkeypatch.setattr(Simulation, "_is_result_delivered", lambda self: self.cluster.scheduler.now > 100)
+    simulation = run_with_events(
+        [RunSettings(TRAINING, ClusterSettings(departure_timeout_s=18.0))],
+        (21.0, lambda simulation: simulation.operator.submit_request(change)),
+        client_hours=("", "", "", "00:00-00:00:15"),
+    )
+    assert [r.missing_clients for r in list_commands(simulation, commands.RecordEvaluation)] == [[3]]
+
+
 def test_stopped_run_releases_the_queue_outside_its_hours(monkeypatch):
     delay_validation(monkeypatch, 30.0)
     require = queue_checker.require  # A failed evaluation stores no samples.

@@ -69,7 +69,7 @@ def run_with_burst(
         def __init__(self, simulation):
             super().__init__(simulation)
             self._corrupt_samples()
-            for time in range(1, 100) if on_tick else ():
+            for time in range(1, int(fault_duration)) if on_tick else ():
                 self._scheduler.schedule(time, on_tick, simulation)
 
     scenario = build_store_scenario(seed, store_bytes, epochs=epochs)
@@ -123,10 +123,25 @@ def test_accept_loss_ends_the_retries_of_unreadable_samples(monkeypatch, cause):
         monkeypatch.setattr(SessionArbiter, "confirm_unreadable_samples", lambda *_: False)
     losses = []
 
-    def accept_loss(simulation):
-        if (status := simulation._status) and status.leader and status.leader.optional_loss and not losses:
-            losses.append(status.leader.optional_loss)
-            simulation.operator.submit_request(api.AcceptLoss(losses[0]))
+    def accept_loss(status):
+        if status.leader and (loss := status.leader.guarded_loss or status.leader.optional_loss):
+            losses.append(loss)
+            return api.AcceptLoss(loss)
 
-    assert run_with_burst(86_400.0, 0.05, accept_loss).history.run.dropped_count == len(UNREADABLE_SAMPLES)
-    assert losses == [api.GuardedLoss(unreadable_clients=["2"])]
+    run = run_with_burst(86_400.0, 0.05, poll_status(accept_loss), fault_duration=300.0).history.run
+    assert run.dropped_count == len(UNREADABLE_SAMPLES) and not run.ever_departed_clients
+    assert list(losses[0].retried_sample_counts) == ["2"] and not losses[0].unreadable_clients
+
+
+def poll_status(build_request):
+    """Return an `on_tick` that submits the request, if any, that `build_request` returns for the status."""
+
+    def on_tick(simulation):
+        def handle_status(status):
+            if request := build_request(status):
+                simulation.operator.submit_request(request)
+
+        if simulation.operator.is_idle:
+            simulation.operator.submit_request(api.GetStatus(), handle_status)
+
+    return on_tick

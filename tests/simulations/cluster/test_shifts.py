@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from gpsl.ledger import commands
 from gpsl.protocol import operator_messages as api
-from tests.simulations.cluster import test_offline_clients
+from tests.simulations.cluster import model, run_checker, test_offline_clients
 from tests.simulations.cluster.simulation import Simulation
 from tests.simulations.cluster.test_frozen_runs import use_frozen_client_half  # noqa: F401
 from tests.simulations.cluster.test_liveness import disable_logging  # noqa: F401
@@ -52,15 +52,56 @@ def test_failed_validation_upload_is_reported_and_repeated(monkeypatch, fault):
     assert [result.missing_clients for result in select_commands(records, commands.RecordEvaluation)] == [[]]
 
 
-@pytest.mark.parametrize(("magnitude", "entry_count"), [(60.0, 1), (99.0, 4)])
-def test_client_whose_inputs_are_just_below_the_limit_uploads_later_epochs(magnitude, entry_count):
+@pytest.mark.parametrize(("outage_end_s", "unreadable_counts"), [(25, {}), (1000, {2: 6})])
+def test_validation_upload_with_a_burst_is_reported_and_repeated(
+    monkeypatch, outage_end_s, unreadable_counts
+):
+    """A lasting outage grows after the first upload, which must stay."""
+    run_validation, problems = HashWorker.run_validation, []
+    get_labels, require = model.get_validation_labels, run_checker.require
+    if unreadable_counts:  # The checker expects the metric of all samples.
+        monkeypatch.setattr(
+            run_checker,
+            "require",
+            lambda value, text: require(value or "is wrong for client 2" in text, text),
+        )
+    monkeypatch.setattr(model, "get_validation_labels", lambda client: get_labels(2)[:1] * 8)
+
+    def omit_rows(worker, request):
+        reply = yield from run_validation(worker, request)
+        now = worker._client.simulation.cluster.scheduler.now
+        if worker._index != 2 or now >= outage_end_s:
+            return reply
+        row_count = min(request.max_rows, reply.total_rows - request.first_row)
+        kept_count = min(row_count, max(0, (2 if now < 25 else 1) - request.first_row))
+        fields = {name: getattr(reply, name) for name in ("activations", "labels", "sample_keys")}
+        return replace(
+            reply, **{name: data[: len(data) * kept_count // row_count] for name, data in fields.items()}
+        )
+
+    def schedule_read(simulation):
+        simulation.cluster.scheduler.schedule(
+            24, lambda: problems.append(simulation._status.leader.client_problems)
+        )
+
+    monkeypatch.setattr(HashWorker, "run_validation", omit_rows)
+    _, records = run_timetable([[(90, 1000)], [(90, 1000)], [(0, 80)]], schedule_read)
+    assert "lack 6 unreadable samples" in problems[0]["2"]
+    (result,) = select_commands(records, commands.RecordEvaluation)
+    assert result.unreadable_samples == unreadable_counts and not result.missing_clients
+
+
+@pytest.mark.parametrize("magnitude", [60.0, 99.0])
+def test_client_whose_inputs_are_just_below_the_limit_uploads_later_epochs(magnitude):
     def prepare_clients(simulation):
         """Client 2 reports, but uploads only after client 0 has left."""
         simulation.clients[0].input_magnitude, simulation.clients[2].defect = magnitude, "hang"
         simulation.cluster.scheduler.schedule(125, setattr, simulation.clients[2], "defect", None)
 
     _, records = run_timetable([[(0, 120)], [(0, 1000)], [(0, 1000)]], prepare_clients, epochs=3)
-    assert len(select_commands(records, commands.ReduceLimitMargin)) == entry_count
+    assert len(select_commands(records, commands.ReduceLimitMargin)) == 1, (
+        "the count must not depend on `magnitude`"
+    )
     assert not select_commands(records, commands.AcceptInputs)
 
 

@@ -78,7 +78,7 @@ class RecordRecount(BaseCommand, frozen=True, tag="RecordRecount"):
 
 
 class ReduceLimitMargin(BaseCommand, frozen=True, tag="ReduceLimitMargin"):
-    """Raises the input limits of a member's recorded inventories towards those of the current epoch."""
+    """Raises the input limits of a member's recorded inventories to those of the current epoch."""
 
     client: int
 

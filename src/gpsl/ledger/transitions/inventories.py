@@ -5,7 +5,8 @@ list before it, so a change of one list discards the later inventories.
 
 An epoch's input limits are known only when it opens, and rows that were checked against a higher limit are
 then uploaded again. So an inventory has the current limits divided by a margin, which a small decrease of the
-clients' median stays within. The margin shrinks for a client whose inputs exceed those limits.
+clients' median stays within. A client whose inputs exceed those limits loses its whole margin, because each
+intermediate limit would reveal more about its largest input.
 """
 
 import math
@@ -16,8 +17,6 @@ from gpsl.ledger import commands
 from gpsl.ledger.run_state import RunState
 
 MAX_LIMIT_MARGIN = 2.0
-MAX_MARGIN_REDUCTIONS = 4
-"""Each takes the square root of a client's margin, and the last removes it."""
 
 
 def record_inventory(run: RunState, command: commands.RecordInventory) -> None:
@@ -60,7 +59,7 @@ def consume_inventories(run: RunState) -> None:
 
 
 def reduce_limit_margin(run: RunState, client: int) -> None:
-    run.margin_reduction_counts[client] = run.margin_reduction_counts.get(client, 0) + 1
+    run.clients_without_margin.add(client)
     _apply_current_limits(run, client)
 
 
@@ -105,9 +104,8 @@ def _replace_limits(
     source: commands.Allocation | commands.PublishWeights,
 ) -> commands.RecordedInventory:
     """Before the first epoch, the limits of `source` have a margin already."""
-    margin = min(MAX_LIMIT_MARGIN, math.sqrt(run.settings.cluster.max_input_ratio)) if run.epoch else 1.0
-    for index in range(run.margin_reduction_counts.get(client, 0)):
-        margin = math.sqrt(margin) if index + 1 < MAX_MARGIN_REDUCTIONS else 1.0
+    has_margin = run.epoch and client not in run.clients_without_margin
+    margin = min(MAX_LIMIT_MARGIN, math.sqrt(run.settings.cluster.max_input_ratio)) if has_margin else 1.0
     allocation = replace(
         inventory.allocation,
         max_input_magnitude=source.max_input_magnitude and source.max_input_magnitude / margin,

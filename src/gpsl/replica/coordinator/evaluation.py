@@ -12,7 +12,7 @@ As in training, a burst of unreadable samples may be an outage of the client's s
 repeats the request until `departure_timeout_s` has passed. So may an empty validation set of a client that
 had one, which the result then lists as missing. No timeout runs while the run is paused.
 Outside the run's hours, it keeps its replies and its timers, and sends clients no request.
-A client outside its own hours is awaited, unless the run was stopped.
+A client outside its own hours is awaited, unless the run was stopped or their hours never overlap.
 
 A client skips the samples that may have been trained on, and reports their count. If it skips all that are
 readable, it is missing at once, and the result is not partial: a repetition would skip them again.
@@ -42,7 +42,7 @@ from gpsl.replica.coordinator.evaluation_timers import EvaluationTimers
 from gpsl.replica.coordinator.membership.drop_guard import ALLOWED_UNREADABLE_SAMPLES
 from gpsl.replica.coordinator.membership.sessions import Sessions
 from gpsl.replica.coordinator.membership.transfer_attempts import TransferAttempts
-from gpsl.replica.coordinator.prefetch.validation_streams import ValidationReader
+from gpsl.replica.coordinator.prefetch.validation_streams import ValidationReader, count_unreadable_rows
 from gpsl.replica.coordinator.validation_requests import ValidationRequests
 from gpsl.replica.messages import trainer_messages as trainer
 
@@ -77,7 +77,6 @@ class Evaluation:
         self._environment = environment
         self._sessions = sessions
         self._layout = run.initialization.layout
-        self.started_at = environment.get_time()
         self._timers = EvaluationTimers(environment.get_time)
         members = [client for client, allocation in enumerate(run.epoch.allocations) if allocation]
         self._initial_departures = set(run.departures)
@@ -139,6 +138,11 @@ class Evaluation:
         """Return the clients that owe a reply."""
         return set(filter(self._is_awaited, self._next_rows)) - self._queued_clients
 
+    def get_blocking_clients(self) -> tuple[set[int], float]:
+        """Return the awaited clients whose replies are not stored, and the time since the last progress."""
+        clients = self.get_awaited_clients() - self._stored_uploads.keys()
+        return clients, self._timers.get_time_since_progress_s()
+
     def request_rows(self, client: int) -> None:
         self._queued_clients.discard(client)
         if self._weights is not None and self._is_awaited(client):
@@ -184,8 +188,7 @@ class Evaluation:
         layout = self._get_expected_layout(client, reply)
         row_count = len(reply.labels) // layout.label.row_bytes
         max_rows = self._stored_uploads.get(client, self._requests).max_rows
-        requested_count = min(max_rows, reply.total_rows - reply.first_row)
-        unreadable_count = max(0, requested_count - row_count - reply.skipped_count)
+        unreadable_count = count_unreadable_rows(reply, layout, max_rows)
         detail = self._check_reply(reply, layout, row_count, max_rows)
         if detail:
             if reply.layout and reply.layout.label != self._label_types.get(client, reply.layout.label):

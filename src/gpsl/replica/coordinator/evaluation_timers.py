@@ -49,8 +49,11 @@ class EvaluationTimers:
                 self.outage_start_times[client] += now - max(self._last_tick_at, started_at)
         self._last_tick_at = now
 
+    def get_time_since_progress_s(self) -> float:
+        return self.get_time() - self._last_progress_at
+
     def get_idle_s(self, client: int) -> float:
-        return self.get_time() - self._last_progress_at - self._off_hours_s.get(client, 0.0)
+        return self.get_time_since_progress_s() - self._off_hours_s.get(client, 0.0)
 
     def get_continuous_idle_s(self, client: int) -> float:
         """Return the part of the idle time that lies in the current period of the client's hours."""

@@ -97,6 +97,8 @@ class RunLeader:
         self._hours = TrainingHours(run.settings.cluster.training_hours, run.settings.cluster.time_zone)
         self.resumes_at = self._hours.find_next_start(environment.get_wall_time())
         """Set outside the training hours."""
+        self.unreachable_clients: set[int] = set()
+        """Those whose hours never overlap with the run's."""
         self.suspended_losses: list[GuardedLoss] = []
         """The holds that the end of the hours has interrupted. The operator may still accept them."""
         self._accepted_returns = run.accepts_returns
@@ -170,7 +172,7 @@ class RunLeader:
         """Return the clients that the next commit waits for, and for how long it has."""
         now = self.environment.get_time()
         if evaluation := self._get_blocking_evaluation():
-            return evaluation.get_awaited_clients(), now - evaluation.started_at
+            return evaluation.get_blocking_clients()
         if self.pipeline and (window := self.pipeline.get_window_awaiting_key()):
             return {window.key_holder}, now - window.phase_started_at
         if self.pipeline and (window := self.pipeline.get_blocking_window()):
@@ -237,7 +239,9 @@ class RunLeader:
             self.changes.submit_change(self._apply_training_hours, is_from_operator=True)
         self.changes.handle_tick()
         if self.evaluation:
-            self.evaluation.handle_tick(self.membership.timers.suspended_clients)
+            self.evaluation.handle_tick(
+                set(self.membership.timers.suspended_clients) - self.unreachable_clients
+            )
         evaluation = self._get_blocking_evaluation()
         evaluation_clients = evaluation.get_awaited_clients() if evaluation else set()
         self.changes.seals.update_guarded_loss(self.pipeline, self.membership.timers, evaluation_clients)

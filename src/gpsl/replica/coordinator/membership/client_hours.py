@@ -5,7 +5,7 @@ Rules:
 - A run that needs its clients at the same time cannot start or resume if their hours and its own never
   overlap. It pauses if that becomes known only later.
 - Any other run needs each client within the run's hours. It cannot start if the two never overlap, and pauses
-  once it waits for such a client.
+  once it waits for such a client. An evaluation that does not hold training times that client out.
 """
 
 import functools
@@ -35,6 +35,7 @@ class ClientHours:
         self._next_starts: dict[int, datetime] = {}
         """For each client that is outside its hours."""
         self._unknown_zones: dict[int, str] = {}
+        self._unreachable_clients: set[int] = set()
         self._updated_second: int | None = None
 
     def describe_absences(self) -> dict[int, str]:
@@ -43,6 +44,7 @@ class ClientHours:
             for client, zone in self._unknown_zones.items()
         } | {
             client: f"outside its policy's training_hours until {start:%a %Y-%m-%d %H:%M %z}"
+            + "; they never overlap with the run's" * (client in self._unreachable_clients)
             for client, start in self._next_starts.items()
         }
 
@@ -54,6 +56,7 @@ class ClientHours:
             starts = {key: _parse_hours(key).find_next_start(now) for key in set(keys.values())}
             self._next_starts = {client: start for client, key in keys.items() if (start := starts[key])}
             self._unknown_zones = {c: zone for c, (_, zone) in keys.items() if not _is_resolvable(zone)}
+            self._unreachable_clients = set(_find_unreachable_clients(state, run.settings.cluster, now))
             self._updated_second = now
             if run.is_paused or run.is_finished:
                 problem = ""
@@ -65,6 +68,7 @@ class ClientHours:
             if problem:
                 leader.fail_run(f"{problem}. Change the hours, or drop clients")
         leader.membership.timers.suspended_clients = self._next_starts.keys() | self._unknown_zones.keys()
+        leader.unreachable_clients = self._unreachable_clients
 
 
 def check_requested_hours(request: api.ChangeRequest, state: ClusterState, now: float) -> None:
@@ -127,17 +131,24 @@ def _describe_unreachable_clients(
     state: ClusterState, clients: Container[int], cluster: ClusterSettings, now: float
 ) -> str:
     """Return "" if the hours of `cluster` overlap with those of each of `clients`."""
-    run_key = cluster.training_hours, cluster.time_zone
+    keys = _find_unreachable_clients(state, cluster, now)
     names = {
-        key: state.clients[client].name
-        for client, key in (_get_client_keys(state) if cluster.training_hours else {}).items()
-        if client in clients
-        and state.clients[client].serials
-        and not _have_overlap(frozenset({key, run_key}), int(now) // 3600)
+        key: state.clients[c].name for c, key in keys.items() if c in clients and state.clients[c].serials
     }
     if not names:
         return ""
     return f"the run needs each client within its own hours, but {_format_disjoint_hours(names, cluster)}"
+
+
+def _find_unreachable_clients(
+    state: ClusterState, cluster: ClusterSettings, now: float
+) -> dict[int, _HoursKey]:
+    """Return the hours of each client for which they never overlap with those of `cluster`."""
+    run_key = cluster.training_hours, cluster.time_zone
+    keys = _get_client_keys(state) if cluster.training_hours else {}
+    return {
+        c: key for c, key in keys.items() if not _have_overlap(frozenset({key, run_key}), int(now) // 3600)
+    }
 
 
 def _format_disjoint_hours(names: dict[_HoursKey, str], cluster: ClusterSettings) -> str:

@@ -37,6 +37,8 @@ class GuardedLoss(NamedTuple):
     """The clients whose further unreadable samples may not be dropped."""
     sealed_attempt: int = 0
     """If not 0, the loss is that of the sealed windows, and this attempt has sealed the first."""
+    retried_sample_counts: Mapping[int, int] = {}
+    """The estimated number of unreadable samples that each client is retrying."""
 
 
 def check_departures(run: RunState, clients: Collection[int]) -> GuardedLoss | None:

@@ -12,7 +12,9 @@ that its window waits and its request is repeated:
 
 import dataclasses
 import logging
+import math
 from collections import Counter, defaultdict
+from collections.abc import Collection
 
 from gpsl.ledger.commands import DropSamples, VoidOpening
 from gpsl.ledger.run_state import RunState
@@ -49,12 +51,26 @@ class _HeldReport:
     state: WindowState
     reported_at: float
     is_outage: bool
+    first_reported_at: float = 0.0
+    burst: Burst | None = None
+    is_accepted: bool = False
+    """Whether an operator has ended its retries."""
     outage_duration_s: float = 0.0
     """How long consecutive reports have shown an outage. A gap counts as two retry intervals at most."""
     guarded_loss: GuardedLoss | None = None
     has_outlier: bool = False
-    awaits_other_process: bool = False
+    unconfirmed_samples: Collection[tuple[int, int]] = ()
+    """The window and the position of each that the client's other process may have."""
     awaits_evaluation: bool = False
+
+    @property
+    def retried_count(self) -> int:
+        return self.burst.burst_size if self.burst else len(self.unconfirmed_samples)
+
+
+def _get_max_burst_size(estimated_size: int) -> int:
+    """A burst's size is an estimate, which varies between requests."""
+    return 2 * estimated_size + ALLOWED_UNREADABLE_SAMPLES
 
 
 @dataclasses.dataclass
@@ -66,8 +82,7 @@ class _PersistentBursts:
     is_scattered: bool = False
 
     def add_burst(self, event: Burst) -> None:
-        # A burst's size is an estimate, which varies between requests.
-        self.max_size = max(self.max_size, 2 * event.burst_size + ALLOWED_UNREADABLE_SAMPLES)
+        self.max_size = max(self.max_size, _get_max_burst_size(event.burst_size))
         self.ranges.update(event.burst_ranges)
         self.is_scattered |= (
             event.burst_size > sum(stop - start for start, stop in self.ranges) or not event.burst_ranges
@@ -103,6 +118,8 @@ class SampleReports:
         self._mismatch_counts: Counter[tuple[int, int]] = Counter()
         """By client and the count of committed windows."""
         self._persistent_bursts: dict[int, _PersistentBursts] = defaultdict(_PersistentBursts)
+        self._accepted_samples: dict[int, set[tuple[int, int]]] = defaultdict(set)
+        """By client, the `unconfirmed_samples` whose loss an operator has accepted."""
 
     @property
     def _timeout_s(self) -> float:
@@ -126,17 +143,26 @@ class SampleReports:
         durations = sorted((self._suspended_outages_s | held_s).items())
         return [(c, window, time_s) for (c, window), time_s in durations if window >= self._run.window_count]
 
-    def get_retrying_clients(self) -> list[int]:
-        """Return those whose unreadable samples wait for a timeout, unless an operator accepts their loss."""
-        return sorted(
-            {c for (c, _), held in self._held.items() if held.is_outage or held.awaits_other_process}
-        )
+    def get_retrying_clients(self) -> set[int]:
+        """Return those whose unreadable samples wait for a timeout, or for their next report."""
+        return {client for (client, _), held in self._held.items() if held.retried_count}
 
-    def is_any_loss_accepted(self, client: int) -> bool:
-        """`gpsl run accept-loss` covers all unreadable samples of a held client until the epoch ends."""
-        return self._run.accepted_unreadable_counts.get(client, 0) >= self._run.max_sample_counts.get(
-            client, 1
-        )
+    def count_retried_samples(self, max_start_time: float = math.inf) -> dict[int, int]:
+        """Return each client's largest retried report that began by `max_start_time` and is not accepted."""
+        counts: dict[int, int] = {}
+        for (client, _), held in self._held.items():
+            if held.retried_count and not held.is_accepted and held.first_reported_at <= max_start_time:
+                counts[client] = max(counts.get(client, 0), held.retried_count)
+        return counts
+
+    def end_retries(self, client: int, sample_count: int) -> None:
+        """Time out the held reports of about `sample_count` samples. Later reports are retried anew."""
+        for (other, _), held in self._held.items():
+            if other == client and 0 < held.retried_count <= _get_max_burst_size(sample_count):
+                held.is_accepted = True
+                self._accepted_samples[client].update(held.unconfirmed_samples)
+                if held.burst:
+                    self._persistent_bursts[client].add_burst(held.burst)
 
     def allow_new_attempt(self, client: int) -> bool:
         """Two of its passes differ. A replaced sample needs a new attempt, but a defect must time out."""
@@ -176,7 +202,7 @@ class SampleReports:
         if window:
             detail = f"at least {burst.burst_size} of its samples are unreadable ({burst.detail}); retrying"
             self._report_problem(client, detail, is_outage=True)
-            self._hold_report(window, client, now, is_outage=True)
+            self._hold_report(window, client, now, is_outage=True).burst = burst
         return False
 
     def handle_unreadable_samples(
@@ -187,8 +213,8 @@ class SampleReports:
             return
         run = self._run
         keys = [(window.spec.window, positions[row]) for row in event.rows]
-        is_confirmed = self.is_any_loss_accepted(client) or self._arbiter.confirm_unreadable_samples(
-            client, keys
+        is_confirmed = self._accepted_samples[client].issuperset(keys) or (
+            self._arbiter.confirm_unreadable_samples(client, keys)
         )
         if not self.classify_burst(window, client, event, now):
             return
@@ -199,7 +225,7 @@ class SampleReports:
         if not is_confirmed:
             detail = f"a sample is unreadable ({event.detail}), but its other process may have it; retrying"
             self._report_problem(client, detail, is_outage=True)
-            self._hold_report(window, client, now).awaits_other_process = True
+            self._hold_report(window, client, now).unconfirmed_samples = keys
             return
         if run.is_evaluation_due(window.spec.completed_steps):
             held = _HeldReport(window, window.state, now, is_outage=False, awaits_evaluation=True)
@@ -302,6 +328,7 @@ class SampleReports:
         self._retry_times.setdefault(client, now + self._retry_interval_s)
         held = _HeldReport(window, window.state, now, is_outage)
         earlier = self._held.get((client, window.spec.window))
+        held.first_reported_at = earlier.first_reported_at if earlier and not earlier.is_accepted else now
         if is_outage and earlier and earlier.is_outage:
             gap_s = min(now - earlier.reported_at, 2 * self._retry_interval_s)
             held.outage_duration_s = earlier.outage_duration_s + gap_s

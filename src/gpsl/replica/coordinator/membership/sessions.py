@@ -1,5 +1,6 @@
 """The leader's table of client sessions."""
 
+import math
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable
 
@@ -22,6 +23,7 @@ class Sessions:
         self._last_gateways: dict[int, int] = {}
         self._environment = environment
         self._gateways: dict[int, int] = {}
+        self._close_times: dict[int, float] = {}
         self._joined_clients: set[int] = set()
         self._keys: dict[int, MaskingKey] = {}
         self._unpublished_keys: dict[int, MaskingKey] = {}
@@ -78,6 +80,12 @@ class Sessions:
     def close_session(self, client: int, gateway: int) -> None:
         if self._gateways.get(client) == gateway:
             del self._gateways[client]
+            self._close_times[client] = self._environment.get_time()
+
+    def get_absence_s(self, client: int) -> float:
+        """Return for how long `client` has had no session, or infinity if this leader has seen none."""
+        now = self._environment.get_time()
+        return 0.0 if client in self else now - self._close_times.get(client, -math.inf)
 
     def send_request(self, client: int, request: ControlRequest, reply_bytes: int = 0) -> None:
         if client in self._gateways:

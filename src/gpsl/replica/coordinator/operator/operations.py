@@ -296,6 +296,8 @@ def _accept_loss(request: api.AcceptLoss, operator: str, proposer: Proposer, run
     missing_sample_counts = {
         _find_clients(proposer, [name])[0]: count for name, count in loss.missing_sample_counts.items()
     }
+    for name, count in loss.retried_sample_counts.items():
+        run_leader.reports.end_retries(_find_clients(proposer, [name])[0], count)
     # How many more samples the held clients cannot read is known only at the end of the epoch.
     held_counts = {
         c: run.max_sample_counts.get(c, 0) for c in _find_clients(proposer, loss.unreadable_clients)

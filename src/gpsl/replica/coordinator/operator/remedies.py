@@ -8,6 +8,8 @@ from gpsl.replica.coordinator.run_leader import RunLeader
 
 MIN_WAIT_S = 10.0
 """Clients reconnect within this time after a failover or a restart."""
+MIN_CONNECTED_WAIT_S = 60.0
+"""Applies to clients that have a session and no problem, because they may be loading samples."""
 
 
 class Remedy(NamedTuple):
@@ -23,16 +25,17 @@ def find_remedy(leader: RunLeader, awaited_clients: Set[int], waiting_s: float) 
     run = leader.run
     if not awaited_clients or waiting_s < MIN_WAIT_S or run.is_stopped:
         return NO_REMEDY
+    is_healthy = all(c in leader.sessions and c not in leader.membership.problems for c in awaited_clients)
+    retried_counts = leader.reports.count_retried_samples(leader.environment.get_time() - MIN_WAIT_S)
+    if is_healthy and not retried_counts and waiting_s < MIN_CONNECTED_WAIT_S:
+        return NO_REMEDY
     if run.is_finished:
         return Remedy("`gpsl run stop` ends the wait")
-    retrying_clients = leader.reports.get_retrying_clients()
-    unreadable_clients = [c for c in retrying_clients if not leader.reports.is_any_loss_accepted(c)]
-    absent_clients = [
-        c for c in sorted(awaited_clients) if not (c in leader.sessions or c in unreadable_clients)
-    ]
-    if (absent_clients or unreadable_clients) and not run.sealed_windows:
-        loss = GuardedLoss("", absent_clients, unreadable_clients=unreadable_clients)
+    other_clients = awaited_clients - leader.reports.count_retried_samples().keys()
+    absent_clients = [c for c in sorted(other_clients) if leader.sessions.get_absence_s(c) >= MIN_WAIT_S]
+    if (absent_clients or retried_counts) and not run.sealed_windows:
+        loss = GuardedLoss("", absent_clients, retried_sample_counts=retried_counts)
         return Remedy("`gpsl run accept-loss` ends the wait", loss)
-    if not (absent_clients or unreadable_clients) and awaited_clients <= set(retrying_clients):
-        return NO_REMEDY  # Their next retry ends it.
+    if not (absent_clients or retried_counts) and awaited_clients <= leader.reports.get_retrying_clients():
+        return NO_REMEDY  # Their retries are accepted, or have just begun.
     return Remedy("`gpsl clients drop` ends the wait")

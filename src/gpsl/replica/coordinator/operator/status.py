@@ -299,6 +299,7 @@ def _merge_losses(losses: list[GuardedLoss], names: list[str]) -> api.GuardedLos
         {names[client]: count for loss in losses for client, count in loss.missing_sample_counts.items()},
         [names[client] for client in sorted({c for loss in losses for c in loss.unreadable_clients})],
         max(loss.sealed_attempt for loss in losses),
+        {names[client]: count for loss in losses for client, count in loss.retried_sample_counts.items()},
     )
 
 

@@ -11,7 +11,6 @@ import numpy as np
 
 from gpsl.ledger.commands import Allocation, ReduceLimitMargin
 from gpsl.ledger.run_state import RunState
-from gpsl.ledger.transitions.inventories import MAX_MARGIN_REDUCTIONS
 from gpsl.protocol import client_messages as wire
 from gpsl.replica.coordinator.environment import Environment
 from gpsl.replica.coordinator.membership.departures import Membership
@@ -319,7 +318,7 @@ class Prefetcher:
         if not (inventory and run.epoch and run.epoch.get_allocation(client)) or run.is_finished:
             return
         limits = inventory.allocation.max_input_magnitude, inventory.allocation.max_label_magnitude
-        if outlier.limit in limits and run.margin_reduction_counts.get(client, 0) < MAX_MARGIN_REDUCTIONS:
+        if outlier.limit in limits and client not in run.clients_without_margin:
             self._leader.proposer.propose(ReduceLimitMargin(client))
 
     def _update_burst_blocks(self, upload: OpenUpload) -> None:

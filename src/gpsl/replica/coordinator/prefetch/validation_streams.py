@@ -22,6 +22,11 @@ def count_validation_row_bytes(layout: Layout) -> int:
     return layout.activation.row_bytes + max(label.row_bytes for label in layout.list_validation_labels())
 
 
+def count_unreadable_rows(reply: ValidationReply, layout: Layout, max_rows: int) -> int:
+    requested_count = min(max_rows, reply.total_rows - reply.first_row)
+    return max(0, requested_count - len(reply.labels) // layout.label.row_bytes - reply.skipped_count)
+
+
 def find_reply_blocks(layout: Layout, total_rows: int, max_rows: int, row: int) -> tuple[int, int]:
     """Return the start and the stop of the blocks that hold the reply with `row`."""
 

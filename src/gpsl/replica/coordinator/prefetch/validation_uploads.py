@@ -5,6 +5,8 @@ Rules:
   after each epoch's training rows, and the previous upload stays until the new one is complete.
 - An interrupted upload starts again from its first row. A failed one is reported, and repeated after a delay
   that doubles. One that is too large waits for the next session or epoch.
+- An upload with a burst of unreadable samples is stored, but reported and repeated until the delay reaches
+  `MAX_RETRY_DELAY_S`. A repetition that lacks more samples does not replace it.
 - Validation rows take at most `MAX_STORE_FRACTION` of `max_prefetch_bytes`.
 """
 
@@ -18,10 +20,12 @@ from gpsl.ledger.commands import VALIDATION_EPOCH, Allocation, RecordValidationU
 from gpsl.protocol.client_messages import ValidationReply, get_heartbeat_interval_s
 from gpsl.replica.coordinator.environment import Environment
 from gpsl.replica.coordinator.epoch.inventory import build_split_context
+from gpsl.replica.coordinator.membership.drop_guard import ALLOWED_UNREADABLE_SAMPLES
 from gpsl.replica.coordinator.membership.sessions import Sessions
 from gpsl.replica.coordinator.prefetch.store import RowStore, Transfer
 from gpsl.replica.coordinator.prefetch.streams import StreamKey, build_stream_key
 from gpsl.replica.coordinator.prefetch.validation_streams import (
+    count_unreadable_rows,
     covers_allocation,
     encode_reply,
     find_complete_stream,
@@ -46,6 +50,8 @@ class _Attempt:
     """That of its `last_allocation`."""
     retry_delay_s: float
     retry_time: float = 0.0
+    burst_size: int = 0
+    """The number of unreadable samples of the stored upload, if they may be an outage."""
 
 
 @dataclasses.dataclass
@@ -55,6 +61,7 @@ class _OpenUpload:
     last_allocation: Allocation
     requests: ValidationRequests
     next_row: int = 0
+    unreadable_count: int = 0
     entry: ValidationUpload | None = None
     reply: ValidationReply | None = None
     """The received reply, while it waits for the commit of `entry` or for room in the store."""
@@ -78,7 +85,7 @@ class ValidationUploader:
         self._problems: dict[int, str] = {}
 
     def get_problems(self) -> dict[int, str]:
-        """Return why the last upload failed, for each client that an evaluation therefore needs online."""
+        """Return the problem of each client whose last upload failed or had a burst."""
         return {
             client: problem
             for client, problem in self._problems.items()
@@ -92,7 +99,8 @@ class ValidationUploader:
             attempt = _Attempt(key, get_heartbeat_interval_s(run.settings.cluster.departure_timeout_s))
         elif client in self._uploads or self._environment.get_time() < attempt.retry_time:
             return True
-        if any(
+        is_repeated = attempt.burst_size and attempt.retry_delay_s < MAX_RETRY_DELAY_S
+        if not is_repeated and any(
             covers_allocation(entry, last_allocation) and entry.weights_id == weights.weights_id
             for entry in self._list_complete_entries(client)
         ):
@@ -138,7 +146,12 @@ class ValidationUploader:
         elif entry.total_rows != reply.total_rows:
             self._fail_upload(client, "its validation set changed during the upload")
         else:
+            upload.unreadable_count += count_unreadable_rows(
+                reply, reply.layout or self._store.layout, entry.max_rows
+            )
             upload.entry, upload.reply = entry, reply
+            if 0 < self._attempts[client].burst_size < upload.unreadable_count:
+                self._end_upload(client)
             self.advance_upload(client)
         return True
 
@@ -163,9 +176,21 @@ class ValidationUploader:
                 self._fail_upload(client, "the store could not write them")
                 return
             self._end_upload(client)
-            self._problems.pop(client, None)
+            self._check_burst(client, upload.unreadable_count)
             if len(self._run.validation_uploads[client]) > 1:
                 self._proposer.propose(RecordValidationUploads(client, [entry]))
+
+    def _check_burst(self, client: int, unreadable_count: int) -> None:
+        """The samples that the last evaluation lacked are no burst."""
+        known_count = self._run.evaluation.unreadable_samples.get(client, 0) if self._run.evaluation else 0
+        is_burst = unreadable_count - known_count > ALLOWED_UNREADABLE_SAMPLES
+        self._attempts[client].burst_size = unreadable_count if is_burst else 0
+        if is_burst:
+            self._report_problem(
+                client, f"its stored validation rows lack {unreadable_count} unreadable samples"
+            )
+        else:
+            self._problems.pop(client, None)
 
     def _end_upload(self, client: int) -> None:
         """The delay also applies if the store loses the rows of a complete upload."""
@@ -178,7 +203,11 @@ class ValidationUploader:
         self._end_upload(client)
         if not may_retry:
             self._attempts[client].retry_time = math.inf
-        problem = f"its validation rows are not stored, so an evaluation needs it online: {detail}"
+        if not self._attempts[client].burst_size:  # Otherwise, the previous upload is still stored.
+            problem = f"its validation rows are not stored, so an evaluation needs it online: {detail}"
+            self._report_problem(client, problem)
+
+    def _report_problem(self, client: int, problem: str) -> None:
         if self._problems.get(client) != problem:
             logger.warning("client %r: %s", self._proposer.proposed.clients[client].name, problem)
         self._problems[client] = problem
