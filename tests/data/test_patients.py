@@ -1,6 +1,6 @@
 import errno
 import random
-from unittest.mock import Mock
+from unittest.mock import MagicMock, Mock
 
 import numpy as np
 import pytest
@@ -8,7 +8,9 @@ import torch
 from torch.utils.data import ConcatDataset, Subset, TensorDataset
 
 from gpsl import split_dataset
+from gpsl.client.datasets.dataset_source import DatasetSource
 from gpsl.client.datasets.sample_keys import list_group_keys
+from gpsl.client.validation import split_listing
 from gpsl.data import dicom_patients
 from gpsl.errors import ConfigurationError, TaskError
 from gpsl.model.split_rules import select_split_rules
@@ -191,3 +193,53 @@ def test_former_run_keeps_its_split_and_its_evaluations_know_the_patients(tmp_pa
     assert dataset.sample_groups is None
     assert validation.indices == split_dataset(dataset, 0.3, groups=[None] * 60)[1].indices
     assert len(set(list_group_keys(validation))) == len(list_patients(validation)) < len(validation)
+
+
+@pytest.mark.parametrize("cell", ["", "ANONYMOUS"])
+def test_each_row_without_a_patient_has_that_of_its_dicom_file(tmp_path, cell):
+    for name in "abc":
+        write_dicom(tmp_path / name, f"P{name}")
+    dataset = load_images(tmp_path, [("a", cell), ("b", 4711), ("c", cell)])
+    assert dataset.sample_groups == ["pa", "4711", "pc"]
+
+
+def test_patient_id_that_all_files_share_is_a_warning(tmp_path, caplog):
+    for index in range(50):
+        write_dicom(tmp_path / str(index), "P1")
+    assert load_images(tmp_path, [(index, 0) for index in range(50)], "site").sample_groups is None
+    assert "PatientID is blank or a placeholder for 50 of 50 images" in caplog.text
+
+
+def test_client_reports_progress_before_it_has_read_all_headers(tmp_path, monkeypatch):
+    monkeypatch.setattr(dicom_patients, "CHUNK_FILES", 10)
+    dataset, source = load_dicom_files(tmp_path), DatasetSource(MagicMock(), Mock(), 0, on_load=Mock())
+    monkeypatch.setattr(split_listing, "_list_samples", Mock(return_value=Mock(is_overlapping=())))
+    assert len(set(split_listing.list_split(source, dataset, None).training_groups)) == 20
+    assert source.on_load.call_count > len(dataset) // 10
+
+
+@pytest.mark.parametrize("is_former", [False, True])
+@pytest.mark.parametrize(
+    "text",
+    [
+        "path,Patient No,Edema,Patient No\na,P1,0,P1",
+        "path,Edema,Participant\na,0,P1\na,0,P2",
+        "path,Edema,Participant\na,0,P2\na,0,P1",
+    ],
+)
+def test_inferred_patient_column_may_repeat_or_disagree(tmp_path, text, is_former):
+    with select_split_rules(is_former):
+        assert load_dataset(tmp_path, text, ["Edema"]).list_patients() == ["p1"]
+
+
+def test_word_in_an_ambiguous_column_is_no_patient(tmp_path):
+    rows = [("a", "Chest"), ("b", "S1")]
+    assert load_images(tmp_path, rows, "Subject").sample_groups == [None, "s1"]
+    assert load_images(tmp_path, rows, "Subject", patient_column="Subject").sample_groups == ["chest", "s1"]
+
+
+def test_exact_id_with_an_exponent_equals_its_integer(tmp_path):
+    rows = [("a", "1.25e+08"), ("b", 125000000)]
+    assert load_images(tmp_path, rows).sample_groups == ["125000000"] * 2
+    with select_split_rules(is_former=True):
+        assert load_images(tmp_path, rows).sample_groups == ["1.25e+08", "125000000"]

@@ -54,18 +54,20 @@ def read_csv_rows(
     columns: Sequence[Column],
     is_identifier: Callable[[str], bool] | None = None,
     sparse_columns: Sequence[Column] = (),
+    allows_repeated_sparse: bool = False,
 ) -> Iterator[tuple[int, list[str]]]:
     """Yield the line number of each data row, and its stripped values in the order of `columns`.
 
     The first of `columns` identifies a row. `is_identifier` distinguishes that column's values from free
     text, to detect rows between two stray quotes. Without it, any line can be a row, so a value of several
     lines is an error. The values of `sparse_columns` follow, and are blank if a row ends before them.
+    With `allows_repeated_sparse`, the header may repeat such a column, and its last occurrence is read.
     """
     with _open_text(path) as file:
         first_lines = list(itertools.islice(file, MAX_TITLE_LINES + 1))
         header = _find_header(path, first_lines, [*columns, *sparse_columns])
         lines = itertools.chain(first_lines[header.line_number :], file)
-        yield from _read_data_rows(path, lines, header, is_identifier, len(columns))
+        yield from _read_data_rows(path, lines, header, is_identifier, len(columns), allows_repeated_sparse)
 
 
 def read_csv_header(path: Path, columns: Sequence[Column]) -> list[str]:
@@ -199,10 +201,11 @@ def _read_data_rows(
     header: _Header,
     is_identifier: Callable[[str], bool] | None,
     required_count: int,
+    allows_repeated_sparse: bool,
 ) -> Iterator[tuple[int, list[str]]]:
     indices = [index for index in header.indices if index is not None]
     keys = [fold_column_name(cell) for cell in header.cells]
-    for index in indices:
+    for index in indices[:required_count] if allows_repeated_sparse else indices:
         if keys.count(keys[index]) > 1:
             raise ConfigurationError(
                 f"{path}, line {header.line_number}: the column {header.cells[index]!r} appears twice"

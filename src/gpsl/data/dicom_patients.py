@@ -1,10 +1,10 @@
 """Reads the PatientID of DICOM files, once for each version of a file."""
 
 import contextlib
+import contextvars
 import io
-import itertools
 import os
-from collections.abc import Sequence
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -13,6 +13,7 @@ from gpsl.model.sample_groups import Groups, normalize_group
 
 THREAD_COUNT = 8
 """They overlap the latency of the storage."""
+CHUNK_FILES = 64
 HEADER_BYTE_COUNTS = 2**12, 2**16, 2**22
 """The lengths of the successive attempts. PatientID precedes all large elements of an ordinary file."""
 _PATIENT_ID_TAG = 0x00100020
@@ -21,6 +22,19 @@ _OTHER_SIGNATURES = b"\x89PNG", b"\xff\xd8"
 
 _cache: dict[str, tuple[tuple[int, int], str | None]] = {}
 """For each path, the file's size and modification time, and its patient."""
+_PROGRESS_CALLBACK: contextvars.ContextVar[Callable[[], None] | None] = contextvars.ContextVar(
+    "header_progress_callback", default=None
+)
+
+
+@contextlib.contextmanager
+def track_header_reads(report_progress: Callable[[], None]) -> Iterator[None]:
+    """Call `report_progress` in the block's thread after each `CHUNK_FILES` files."""
+    token = _PROGRESS_CALLBACK.set(report_progress)
+    try:
+        yield
+    finally:
+        _PROGRESS_CALLBACK.reset(token)
 
 
 def read_dicom_patients(directory: Path, paths: Sequence[str]) -> Groups:
@@ -32,12 +46,14 @@ def read_dicom_patients(directory: Path, paths: Sequence[str]) -> Groups:
             for path in chunk
         ]
 
-    size = len(paths) // THREAD_COUNT + 1
+    patients: Groups = []
     with ThreadPoolExecutor(THREAD_COUNT) as executor:
-        chunks = executor.map(
-            read_chunk, (paths[start : start + size] for start in range(0, len(paths), size))
-        )
-        return list(itertools.chain.from_iterable(chunks))
+        chunks = (paths[start : start + CHUNK_FILES] for start in range(0, len(paths), CHUNK_FILES))
+        for chunk_patients in executor.map(read_chunk, chunks):
+            patients += chunk_patients
+            if report_progress := _PROGRESS_CALLBACK.get():
+                report_progress()
+    return patients
 
 
 def _read_patient(path: str) -> str | None:

@@ -25,10 +25,9 @@ from gpsl.data.findings import (
     fold_finding,
     parse_findings,
 )
-from gpsl.data.patients import PatientColumn, find_patient_column
+from gpsl.data.patients import PATIENT_COLUMN, PatientColumn, find_patient_column, parse_patient_cell
 from gpsl.errors import ConfigurationError
 from gpsl.model.metrics import MASKED_LABEL
-from gpsl.model.sample_groups import normalize_group
 
 logger = logging.getLogger(__name__)
 
@@ -95,13 +94,17 @@ def read_labels(
     columns = [path_names, *label_columns]
     header = read_csv_header(csv_path, columns)
     patient_name = patient_column or find_patient_column(header, class_names)
+    inferred_name = None if patient_column or patient_name in PATIENT_COLUMN else patient_name
     row_by_path: dict[str, _Row] = {}
     line_by_undeclared_name: dict[str, int] = {}
-    rows = read_csv_rows(csv_path, columns, is_image_path, [[patient_name]] if patient_name else [])
+    sparse_columns = [[patient_name]] if patient_name else []
+    rows = read_csv_rows(
+        csv_path, columns, is_image_path, sparse_columns, allows_repeated_sparse=bool(inferred_name)
+    )
     for line_number, (path_text, *texts) in rows:
         try:
             path = _normalize_path(path_text, directory_prefix)
-            patient = normalize_group(texts.pop()) if patient_name else None
+            patient = parse_patient_cell(texts.pop(), inferred_name) if patient_name else None
             if is_list:
                 findings = parse_findings(texts[0], *declared_keys)
                 for name in sorted(findings.undeclared_names):
@@ -112,7 +115,7 @@ def read_labels(
                 values = tuple(map(_parse_label, texts, class_names))
             row = _Row(line_number, values, patient)
             if path in row_by_path:
-                row = _merge_rows(path, row_by_path[path], row, blank_label)
+                row = _merge_rows(path, row_by_path[path], row, blank_label, bool(inferred_name))
             row_by_path[path] = row
         except ValueError as error:
             raise ConfigurationError(f"{csv_path}, line {line_number}: {error}") from error
@@ -140,14 +143,17 @@ def compute_masked_bce_loss(logits: torch.Tensor, labels: torch.Tensor) -> torch
     return torch.nn.functional.binary_cross_entropy_with_logits(logits, labels * is_known, weight=is_known)
 
 
-def _merge_rows(path: str, first: _Row, second: _Row, blank_label: int | None) -> _Row:
+def _merge_rows(
+    path: str, first: _Row, second: _Row, blank_label: int | None, is_patient_inferred: bool
+) -> _Row:
     """Return one row for an image that is listed twice, or raise ValueError if the rows disagree."""
     if _replace_blanks(first.labels, blank_label) != _replace_blanks(second.labels, blank_label):
         raise ValueError(f"{path!r} is also on line {first.line_number}, with other labels")
-    if first.patient and second.patient and first.patient != second.patient:
+    patients = set(filter(None, (first.patient, second.patient)))
+    if len(patients) > 1 and not is_patient_inferred:
         raise ValueError(f"{path!r} is also on line {first.line_number}, with another patient")
     labels = tuple(map(max, first.labels, second.labels))
-    return _Row(first.line_number, labels, first.patient or second.patient)
+    return _Row(first.line_number, labels, min(patients, default=None))
 
 
 def _replace_blanks(labels: tuple[int, ...], blank_label: int | None) -> list[int]:

@@ -1,6 +1,7 @@
 """Finds each image's patient: in a column of the labels CSV, or else in its DICOM header."""
 
 import collections
+import decimal
 import functools
 import logging
 import re
@@ -12,7 +13,7 @@ from typing import NamedTuple
 from gpsl.data.csv_table import fold_column_name
 from gpsl.data.dicom_patients import read_dicom_patients
 from gpsl.errors import ConfigurationError
-from gpsl.model.sample_groups import Groups
+from gpsl.model.sample_groups import Groups, normalize_group
 from gpsl.model.split_rules import has_former_split_rules
 
 logger = logging.getLogger(__name__)
@@ -30,6 +31,8 @@ _PATIENT_COLUMN = re.compile(
     rf"(anon(ymi[sz]ed|ymous)?|pseudo(nymi[sz]ed)?|deid|hashed|unique)?({_PERSON}{_IDENTIFIER}{{1,2}}|id{_PERSON}"
     r"|patients?|subject|participant|pid|empi|mrn|(medicalrecord|nhs)(number|no))(anon|hash(ed)?)?"
 )
+_AMBIGUOUS_COLUMNS = "subject", "participant"
+"""These may instead hold a word, such as a body part."""
 _SIMILAR_COLUMN = re.compile(
     r"patient|paciente|paziente|subject|participant|proband|pseudonym|mrn|^(case|record|hospital)(id|no|number)"
 )
@@ -79,17 +82,21 @@ class ImagePatients:
     @functools.cached_property
     def patient_by_path(self) -> dict[str, str | None]:
         """Return an empty dictionary if there is no patient column, and no DICOM file names a patient."""
-        patients = self._cells and _remove_placeholders(self._cells)
-        if not any(patients or ()):
-            dicom_patients = _remove_placeholders(read_dicom_patients(self._directory, self._paths))
-            if any(dicom_patients):
-                patients = dicom_patients
-                if count := patients.count(None):
-                    source = f"{self._directory}: DICOM's PatientID"
-                    logger.warning("%s", _describe_unknown(source, count, len(patients)))
-            elif patients is None:
-                self._report_similar_column()
-        return dict(zip(self._paths, patients, strict=True)) if patients else {}
+        cells = _remove_placeholders(self._cells or [None] * len(self._paths))
+        patient_by_path = dict(zip(self._paths, cells, strict=True))
+        paths = [path for path, patient in patient_by_path.items() if patient is None]
+        if any(dicom_values := read_dicom_patients(self._directory, paths)):
+            dicom_patients = _remove_placeholders(dicom_values)
+            patient_by_path.update(zip(paths, dicom_patients, strict=True))
+            if count := dicom_patients.count(None):
+                logger.warning(
+                    "%s; if one value is a real patient, pass each image's patient in split_dataset's groups",
+                    _describe_unknown(f"{self._directory}: DICOM's PatientID", count, len(cells)),
+                )
+        if self._cells is None and not any(patient_by_path.values()):
+            self._report_similar_column()
+            return {}
+        return patient_by_path
 
     def _check_cells(self, cells: Groups) -> None:
         rounded = {cell for cell in set(cells) if cell and _is_rounded(cell)}
@@ -139,6 +146,21 @@ def find_patient_column(header: Sequence[str], class_names: Sequence[str]) -> st
         if _PATIENT_COLUMN.fullmatch(_remove_punctuation(name)) and fold_column_name(name) not in class_keys
     ]
     return next(iter(names), None)
+
+
+def parse_patient_cell(text: str, inferred_name: str | None) -> str | None:
+    """`inferred_name` is the column's name, unless it is in `PATIENT_COLUMN` or the Task has selected it."""
+    if inferred_name and inferred_name.casefold() in _AMBIGUOUS_COLUMNS and not re.search(r"\d", text):
+        return None
+    match = _EXPONENT_NUMBER.fullmatch(text)  # R writes `1.25e+08` exactly. A spreadsheet writes `E`.
+    if (
+        match
+        and float(match[2]) < _MIN_ROUNDED_EXPONENT
+        and _is_rounded(text)
+        and not has_former_split_rules()
+    ):
+        text = format(decimal.Decimal(text.replace(",", ".")), "f")
+    return normalize_group(text)
 
 
 def _remove_punctuation(text: str) -> str:

@@ -12,7 +12,8 @@ ERROR_HINT = (
 )
 SKIP_REASONS: dict[SkipCause, str] = {
     "overlap": "they have the id, the index or the group of a training sample; remove them, or, if they are "
-    "other samples, make the sample_ids and sample_groups of the two datasets differ",
+    "other samples, make the sample_ids and sample_groups of the two datasets differ. An image's group is "
+    "its DICOM PatientID, unless the labels file has a patient_id for it",
     "equal_inputs": f"they have no ids, and the input of a training sample; if by coincidence, {ERROR_HINT}",
     "history": "an earlier epoch or run may have trained on them; restore the datasets, or, to fine-tune on "
     "other data, start a run with is_held_out = True on the validation dataset",

@@ -15,6 +15,7 @@ from gpsl.client.datasets.row_fingerprints import RowFingerprints
 from gpsl.client.datasets.row_reader import RowReader, convert_base_exception
 from gpsl.client.datasets.sample_search import compute_signature
 from gpsl.client.passes.engine import ClientEngine
+from gpsl.data.dicom_patients import track_header_reads
 from gpsl.data.labels_file import LabelsFile, track_labels_files
 from gpsl.model.randomness import encode_generator_states, seed_generators
 from gpsl.model.split_rules import select_split_rules
@@ -140,7 +141,7 @@ class DatasetSource:
         self._last_epoch, self.engine.last_loaded_epoch = None, epoch
         self.engine.load_count += 1
         with (
-            self._report_duration(),
+            self.report_duration(),
             select_split_rules(self.has_former_split),
             track_labels_files(former_files) as self.labels_files,
             self.engine.forbid_weight_changes("load_dataset"),
@@ -157,7 +158,7 @@ class DatasetSource:
         self._validation_call_count += 1
         try:
             with (
-                self._report_duration(),
+                self.report_duration(),
                 select_split_rules(self.has_former_split),
                 self.engine.server_values.forbid_changes("load_validation_dataset"),
             ):
@@ -171,15 +172,23 @@ class DatasetSource:
         return self.scopes.open_fingerprints(reader, name, self.call_count)
 
     def get_sample_ids(self, dataset: Dataset[Any]) -> Sequence[str] | None:
-        with self._report_duration(), self.engine.server_values.forbid_changes("get_sample_ids"):
+        with self.report_duration(), self.engine.server_values.forbid_changes("get_sample_ids"):
             return self.engine.task.get_sample_ids(dataset)
 
     @contextlib.contextmanager
-    def _report_duration(self) -> Iterator[None]:
+    def report_duration(self) -> Iterator[None]:
+        """Report the block to `on_load`, in several parts if it reads DICOM headers."""
         started_at = time.monotonic()
-        yield
-        if self.on_load:
-            self.on_load(time.monotonic() - started_at)
+
+        def report_progress() -> None:
+            nonlocal started_at
+            if self.on_load:
+                self.on_load(time.monotonic() - started_at)
+            started_at = time.monotonic()
+
+        with track_header_reads(report_progress):
+            yield
+        report_progress()
 
     def _get_seed_epoch(self, epoch: int) -> int:
         return 0 if self.is_split_random else epoch

@@ -98,10 +98,11 @@ def list_split(
             "a validation dataset that training does not read"
         )
     listing = _list_samples(source, training, validation, previous_kind)
-    listing.training_groups = list_group_keys(training)
-    if len(listing.is_overlapping):
-        listing.validation_groups = list_group_keys(validation)
-        listing.is_overlapping |= listing.find_shared_groups(listing.training_groups)
+    with source.report_duration():
+        listing.training_groups = list_group_keys(training)  # A later evaluation needs those of removed rows.
+        if len(listing.is_overlapping):
+            listing.validation_groups = list_group_keys(validation)
+            listing.is_overlapping |= listing.find_shared_groups(listing.training_groups)
     return listing
 
 
