@@ -8,7 +8,7 @@ Case: `restore_excludes_readmitted_client`. Found by an independent test of the 
 
 **Fix.** `RestoreRevocations` also carries readmissions. One counts only if it has amended the client's last `RevokeClient` entry, so a revocation after the restore stays final.
 
-**Failed attempts.** Following the replacements of the last serial number readmitted clients that the operator had revoked after the restore. A separate `RegisterClients` entry amended unrelated revocations. The seeded tests of the roster found both. An independent test then showed that, after two restores, a renewal from one history counted as the readmission for a revocation in another, which 0.5.0 also did in one order (`second_restore_undoes_revocation`). A revocation without an amendment now wins over every replacement.
+**Failed attempts.** Following the replacements of the last serial number readmitted clients that the operator had revoked after the restore. A separate `RegisterClients` entry amended unrelated revocations. The seeded tests of the roster found both. An independent test then showed that, after two restores, a renewal from one history counted as the readmission for a revocation in another, which 0.5.0 also did in one order (`second_restore_undoes_revocation`). Letting only a revocation without an amendment win failed too: if the renewal was reported first, or after a readmission. Now only readmissions replace a revoked client's certificates, and the entry lists the renewals that it voids.
 
 **Cost.** Two fields in the ledger's formats. No time; not measured.
 

@@ -100,8 +100,8 @@ class ClusterState(msgspec.Struct):
                 return Effects(tuple(self._delete_sample_results()))
             case commands.RestoreRevocations():
                 self._restore_revocations(command.revocations)
-                for client in command.revoked_clients:
-                    self.clients[client].serials = []
+                for entry in self.clients:
+                    entry.serials = [item for item in entry.serials if item not in command.opposed_serials]
                 for client, serial in command.readmissions:
                     entry = self.clients[client]
                     entry.serials.append(serial)
@@ -182,10 +182,9 @@ class ClusterState(msgspec.Struct):
             return self.clients
         preview = ClusterState(clients=copy.deepcopy(self.clients), revocations=list(self.revocations))
         preview._restore_revocations(revocations)
-        replacements = preview._find_unopposed_replacements()
-        for entry, previewed in zip(self.clients, preview.clients, strict=True):
-            if not _resolve_serials(entry.serials, replacements):
-                previewed.serials = []
+        opposed_serials = self.find_opposed_serials(revocations)
+        for entry in preview.clients:
+            entry.serials = [serial for serial in entry.serials if serial not in opposed_serials]
         for client, serial in self.find_lost_readmissions(revocations):
             preview.clients[client].serials.append(serial)
         return preview.clients
@@ -197,20 +196,32 @@ class ClusterState(msgspec.Struct):
         """
         merged = ClusterState(revocations=[*self.revocations, *lost])
         before, after = self._find_unopposed_replacements(), merged._find_unopposed_replacements()
+        opposed_serials = self.find_opposed_serials(lost)
         amended_digests = {b"", *(item.entry_digest for item in merged.revocations if item.remaining_serials)}
         return [
             (client, serial)
             for client, entry in enumerate(self.clients)
-            if not entry.serials and entry.revocation_digest in amended_digests
+            if opposed_serials.issuperset(entry.serials) and entry.revocation_digest in amended_digests
             for serial in _resolve_serials([entry.last_serial], after)
             if serial not in _resolve_serials([entry.last_serial], before)
         ]
 
+    def find_opposed_serials(self, lost: list[commands.Revocation]) -> set[int]:
+        """Return the renewals that `lost` voids, because another history has revoked their client."""
+        merged = ClusterState(revocations=[*self.revocations, *lost])
+        valid_serials = {serial for entry in self.clients for serial in entry.serials}
+        return merged._list_opposed_serials() - (self._list_opposed_serials() & valid_serials)
+
+    def _list_opposed_serials(self) -> set[int]:
+        replacements, unopposed = self.find_replacements(), self._find_unopposed_replacements()
+        serials = [serial for serial in unopposed if unopposed[serial] != replacements[serial]]
+        return set(_resolve_serials(serials, replacements)).difference(_resolve_serials(serials, unopposed))
+
     def _find_unopposed_replacements(self) -> dict[int, list[int]]:
-        """If one history has renewed a certificate, and another has revoked its client, the latter wins."""
-        amended = {(item.entry_digest, item.serials) for item in self.revocations if item.remaining_serials}
-        final = (item for item in self.revocations if (item.entry_digest, item.serials) not in amended)
-        return self.find_replacements() | {serial: [] for item in final for serial in item.serials}
+        """Only readmissions replace the certificates of a revoked client, and no other history's renewal."""
+        keys = {(item.entry_digest, item.serials) for item in self.revocations if not item.remaining_serials}
+        of_clients = [item for item in self.revocations if (item.entry_digest, item.serials) in keys]
+        return self.find_replacements() | ClusterState(revocations=of_clients).find_replacements()
 
     def encode_snapshot(self) -> bytes:
         return msgspec.msgpack.encode(self, enc_hook=_encode_array)

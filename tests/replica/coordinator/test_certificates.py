@@ -127,13 +127,16 @@ def register_client(*requests):
     return replica
 
 
-@pytest.mark.parametrize("are_reported_together", [False, True])
-def test_renewal_of_another_history_does_not_undo_a_revocation(are_reported_together):
+@pytest.mark.parametrize("is_readmitted", [False, True])
+@pytest.mark.parametrize("order", ["together", "revocation first", "renewal first"])
+def test_renewal_of_another_history_does_not_undo_a_revocation(order, is_readmitted):
     renewed = register_client(api.RegisterClients([("West", 3)], revokes_others=True)).state.revocations
-    revoked, restored = register_client(api.RevokeClient("West")).state.revocations, register_client()
-    for report in [revoked + renewed] if are_reported_together else [revoked, renewed]:
+    requests = [api.RevokeClient("West"), api.RegisterClients([("West", 4)])][: 1 + is_readmitted]
+    revoked, restored = register_client(*requests).state.revocations, register_client()
+    reports = {"together": [revoked + renewed], "revocation first": [revoked, renewed]}
+    for report in reports.get(order, [renewed, revoked]):
         send_event(restored, local.RevocationsReported(report))
-    assert restored.state.clients[-1].serials == []
+    assert restored.state.clients[-1].serials == [4] * is_readmitted
 
 
 def test_readmission_survives_a_second_restore():

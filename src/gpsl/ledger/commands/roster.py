@@ -62,6 +62,8 @@ class RestoreRevocations(BaseCommand, frozen=True, tag="RestoreRevocations"):
     """The clients that lose their last certificate."""
     readmissions: tuple[tuple[int, int], ...] = ()
     """Pairs of a revoked client and a serial number with which that history had readmitted it."""
+    opposed_serials: tuple[int, ...] = ()
+    """The renewals that become or stay invalid, because another history has revoked their client."""
 
 
 class RevokeCertificates(BaseCommand, frozen=True, tag="RevokeCertificates"):

@@ -71,7 +71,8 @@ class CertificateTracker:
             entries = zip(state.clients, state.preview_clients(lost), strict=True)
             clients = [client for client, (old, new) in enumerate(entries) if old.serials and not new.serials]
             readmissions = tuple(state.find_lost_readmissions(lost))
-            proposer.propose(commands.RestoreRevocations(lost, clients, readmissions))
+            opposed_serials = tuple(sorted(state.find_opposed_serials(lost)))
+            proposer.propose(commands.RestoreRevocations(lost, clients, readmissions, opposed_serials))
         return bool(lost)
 
     def get_clients(self, state: ClusterState) -> list[ClientEntry]:
