@@ -41,5 +41,5 @@ def test_slow_client_ranks_first_with_its_traffic(cluster):
     assert f">{SLOW_CLIENT}</td><td>12</td><td>{slowest.waited_s:.1f}<" in render_report(result, history)
 
     assert (status.build.release, status.build.torch_version) == (gpsl.__version__, torch.__version__)
-    assert history.builds == [commands.RecordBuild(0, 0, status.build)]
+    assert history.builds == [commands.RecordBuild(0, 0, status.build, discards_publication=True)]
     assert str(status.build) in format_audit(result)
