@@ -50,3 +50,20 @@ def test_task_that_ends_each_load_is_not_loaded_again_until_the_next_run(replica
     assert not replica.coordinator.get_status().problem
     replica.start_run(b"second")
     assert task.is_ready and not task.prepare_error
+
+
+@pytest.mark.parametrize("completed_loads", [(True, True, True), (True, False, True), (False, True, False)])
+def test_task_of_a_stopped_run_is_not_loaded_again_after_repeated_exits(replica, completed_loads):
+    task = replica.coordinator.task
+    prepared = task.prepared
+    replica.send_request(api.StopRun())
+    for is_loaded in completed_loads:
+        assert not task.prepare_error
+        task.prepared = None
+        if is_loaded:
+            replica.send_trainer_reply(prepared)
+        replace_trainer(replica)
+    assert task.prepare_error and task.prepared is None
+    assert task.is_ready and not replica.coordinator.get_status().problem
+    replica.start_run(b"second")
+    assert task.is_ready and not task.prepare_error

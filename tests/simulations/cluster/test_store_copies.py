@@ -9,6 +9,8 @@ import pytest
 
 from gpsl.ledger.commands import VALIDATION_EPOCH
 from gpsl.protocol import operator_messages as api
+from gpsl.replica.coordinator.prefetch import copy_coverage, disk_monitor
+from gpsl.replica.coordinator.prefetch.store_inventory import INVENTORY_DECODER
 from gpsl.replica.messages import store_messages
 from tests.consensus.replica_sets import build_addresses
 from tests.simulations.cluster.replica_changes import ChangingFaultInjector
@@ -183,14 +185,79 @@ def test_replica_change_ends_if_no_remaining_replica_has_room(store):
     store.wait_until(lambda: not store.list_nonempty_nodes())
 
 
-def test_replica_that_has_missed_its_removal_deletes_its_rows(store):
-    store.backup.process.pause()
+def test_replica_change_ends_if_only_training_lowers_the_missing_bytes(store, monkeypatch):
+    monkeypatch.setattr(copy_coverage, "REMOVAL_STALL_TIMEOUT_S", 3.0)
+    get_replica(store.other).row_disk.free_bytes = 0
+    store.scheduler.run_for(5.0)
+    store.change_replicas([store.backup], 0)
+    store.wait_until(lambda: store.cluster.replicas.phase == "leaving")
+    leader = get_replica(store.leader)
+    first_step = leader.coordinator.state.run.step_count
+    leader.trainer_requests.hold_for(0.9)
+    store.send_request(api.ResumeRun())
+    for _ in range(6):  # Each iteration commits only the open windows.
+        store.scheduler.run_for(1.0)
+        leader.trainer_requests.hold_for(0.99)
+    assert leader.coordinator.state.run.step_count > first_step and leader.coordinator.store.disk_bytes
+    assert store.cluster.replicas.phase == "stable"
+
+
+@pytest.mark.parametrize("capacity_factor", [1, 1.05, 2])
+def test_full_backup_is_replaced_only_by_a_follower_with_a_larger_disk(store, capacity_factor):
+    for node, factor in [(store.backup, 1), (store.other, capacity_factor)]:
+        index = get_replica(node).coordinator.store
+        free_bytes = index.disk._reserved_bytes + int(factor * disk_monitor.MIN_SPARE_BYTES)
+        get_replica(node).row_disk.measure_free_bytes = lambda i=index, f=free_bytes: f - i.disk_bytes
+    store.scheduler.run_for(10.0)
+    expected_backup = store.other if capacity_factor == 2 else store.backup
+    for _ in range(100):
+        store.scheduler.run_for(0.1)
+        assert store.get_prefetch_status().backup_id == expected_backup.replica_id
+        assert set(store.list_nonempty_nodes()) == {store.leader, expected_backup}
+
+
+def test_inventory_from_before_a_deletion_makes_no_follower_the_backup(store, monkeypatch):
+    leader, events = get_replica(store.leader), []
+    copier, handle_event = leader.coordinator.copier, leader.handle_gateway_event
+
+    def repeat_inventory(gateway, event):
+        """Repeat the first inventory of the former backup, as if its later ones were delayed."""
+        is_inventory = isinstance(event, store_messages.InventoryReceived)
+        if is_inventory and event.replica_id == store.backup.replica_id:
+            events.append(event)
+            inventory = INVENTORY_DECODER.decode(events[0].payload)
+            if store.backup not in store.list_holders():
+                inventory.byte_count += 1  # A follower that prunes later reports more bytes.
+            else:
+                inventory.has_disk_problem, inventory.capacity_bytes = True, 0
+            event = store_messages.InventoryReceived(event.replica_id, msgspec.msgpack.encode(inventory))
+        handle_event(gateway, event)
+
+    monkeypatch.setattr(leader, "handle_gateway_event", repeat_inventory)
+    store.wait_until(lambda: store.backup not in store.list_holders())
+    for _ in range(100):
+        store.scheduler.run_for(0.05)
+        assert copier.backup_id == store.other.replica_id and store.other in store.list_holders()
+
+
+def test_replica_that_has_missed_its_removal_deletes_its_rows(store, monkeypatch):
+    replica = get_replica(store.backup)
+    handle_event = replica.handle_gateway_event
+
+    def drop_inventory(gateway, event):
+        if not isinstance(event, store_messages.InventoryReceived):
+            handle_event(gateway, event)
+
+    monkeypatch.setattr(replica, "handle_gateway_event", drop_inventory)
+    replica_id, network = store.backup.replica_id, store.cluster.network
+    network.blocked_links = {link for i in range(4) for link in [(i, replica_id), (replica_id, i)]}
     store.change_replicas([store.backup], 1)
     store.wait_for_change()
     store.scheduler.run_for(5.0)
     assert store.backup in store.list_holders()
-    store.backup.process.resume()
+    network.clear_faults()
     store.wait_until(lambda: store.backup not in store.list_nonempty_nodes())
+    assert not replica.coordinator.replicas.is_removed(replica_id)
 
 
 def test_member_without_a_leader_keeps_its_rows(store):

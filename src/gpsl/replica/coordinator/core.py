@@ -142,8 +142,10 @@ class Coordinator:
             return
         detail, is_loading = f"the trainer process exited with code {exit_code}", self.task.prepared is None
         self.health.handle_trainer_loss(detail)
-        if (is_loading or self.leadership.run_leader) and self._trainer_exits.record_exit(run, is_loading):
-            if is_loading:
+        leader = self.leadership.run_leader
+        is_unused = run.is_finished and not (leader and leader.evaluation)
+        if (is_loading or is_unused or leader) and self._trainer_exits.record_exit(run, is_loading):
+            if is_loading or is_unused:
                 self.task.handle_fatal_load(f"{detail} whenever it loaded the Task; see the replica's log")
             else:
                 error = f"{detail} repeatedly at this step; see the log of replica {self.replica_id}"
@@ -449,7 +451,8 @@ class Coordinator:
             self.task.handle_new_signature()
             if self.leadership.run_leader:  # The next one announces the signature.
                 self.leadership.end_run_leadership()
-        if isinstance(command, commands.PauseRun) and not command.error and self.task.prepare_error:
+        is_operator_pause = isinstance(command, commands.PauseRun) and not command.error
+        if (is_operator_pause or isinstance(command, commands.ContinueRun)) and self.task.prepare_error:
             self.task.invalidate_preparation()  # The operator may have installed the Task since.
         # Every replica logs the events, since the leader that proposed the command may be gone.
         for line in status.describe_command(state, command, earlier_departures):

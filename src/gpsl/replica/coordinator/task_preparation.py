@@ -104,8 +104,9 @@ class TaskPreparation:
         self._ends_trainer = True
 
     def handle_trainer_restart(self) -> None:
+        self.prepared = None
         if not self._ends_trainer:
-            self.run_id = self.prepared = None
+            self.run_id = None
 
     def handle_tick(self) -> None:
         if self._retry_time is not None and self._environment.get_time() >= self._retry_time:

@@ -8,11 +8,14 @@ Rules:
   withdrawn any of them.
 - Any other follower deletes its rows once the leader and the backup both have them. A replica change ends
   only after that, and a replica that learns of its removal deletes its rows.
+- A follower that was told to delete its rows counts as empty until its inventory acknowledges that message.
+- A disk problem disqualifies a follower as the backup only if another one has a larger capacity.
 """
 
 import dataclasses
 import itertools
 import logging
+import math
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
@@ -50,6 +53,8 @@ REPORT_TIMEOUT_S = 10.0
 FETCH_TIMEOUT_S = 60.0
 MIN_RETRY_DELAY_S, MAX_RETRY_DELAY_S = 0.5, 60.0
 MAX_FETCH_BYTES = MAX_READ_BYTES
+CAPACITY_MARGIN_FRACTION, CAPACITY_MARGIN_BYTES = 1 / 8, 2**22
+"""Capacities within their sum count as equal, since file system overhead lowers that of a filled disk."""
 
 
 class CopyStatus(NamedTuple):
@@ -71,6 +76,9 @@ class _Peer:
     """Whether `inventory` is a follower's report to this leader, and its link has stayed open since."""
     retry_time: float = 0.0
     retry_delay_s: float = MIN_RETRY_DELAY_S
+
+    def clear_rows(self) -> None:
+        self.streams, self.inventory.byte_count = {}, 0
 
 
 class _Fetch(NamedTuple):
@@ -101,6 +109,10 @@ class RowCopier:
         """The streams of which a peer may have more, in the order of their turns."""
         self._inventory_time = self._elected_at = 0.0
         self._report_times: dict[int, float] = {}
+        self._leader_time = 0.0
+        """See `StoreInventory.leader_time`."""
+        self._deletion_times: dict[int, float] = {}
+        """By follower, the `leader_time` of an inventory with `is_redundant` that it has not acknowledged."""
         self._removal_gate = RemovalGate()
 
     def get_released_version(self) -> int | None:
@@ -120,6 +132,7 @@ class RowCopier:
             lost_ids.update(self._peers.keys() & {self._leader_id})  # Its machine may be gone.
             self._leader_id, self.backup_id, self._inventory_time = leader_id, None, now
             self.status, self._elected_at, self._removal_gate = CopyStatus(), now, RemovalGate()
+            self._leader_time, self._deletion_times = 0.0, {}
             if leader_id not in (None, self._replica_id):
                 self._store.delete_memory_only_rows()
         for replica_id in sorted(lost_ids):
@@ -141,10 +154,14 @@ class RowCopier:
         elif leader_id is not None and now >= self._inventory_time:
             self._inventory_time = now + INVENTORY_INTERVAL_S
             if leader_id == self._replica_id:
+                self._leader_time = now
                 self._choose_backup(replicas.voter_ids)
                 redundant_ids = self._measure_copy(run, replicas, peer_ids)
                 for replica_id in peer_ids:
                     self._send_inventory(run.run_id, replica_id, replica_id in redundant_ids)
+                for replica_id in redundant_ids:
+                    self._deletion_times[replica_id] = now
+                    self._peers[replica_id].clear_rows()
             else:
                 self._send_inventory(run.run_id, leader_id)
 
@@ -173,9 +190,13 @@ class RowCopier:
         peer.is_current = inventory.leader_id == self._replica_id
         self._report_times[event.replica_id] = peer.heard_at
         peer.streams = {copy.key: copy for copy in inventory.streams}
+        if inventory.leader_time < self._deletion_times.get(event.replica_id, -math.inf):
+            peer.clear_rows()
+        else:
+            self._deletion_times.pop(event.replica_id, None)
         self._queue |= dict.fromkeys(peer.streams)
         if event.replica_id == self._leader_id:
-            self.backup_id = inventory.backup_id
+            self.backup_id, self._leader_time = inventory.backup_id, inventory.leader_time
             if inventory.weights_id and _may_store_rows(run):
                 self._store.select_weights(inventory.weights_id)
             if inventory.is_redundant:
@@ -238,11 +259,16 @@ class RowCopier:
                     self._queue[key] = None
 
     def _choose_backup(self, voter_ids: Sequence[int]) -> None:
-        def rank_peer(replica_id: int) -> tuple[bool, int, bool]:
-            inventory = self._peers[replica_id].inventory
-            return not inventory.has_disk_problem, inventory.byte_count, replica_id == self.backup_id
+        inventories = {i: self._peers[i].inventory for i in sorted(self._peers.keys() & voter_ids)}
+        max_bytes = max((inventory.capacity_bytes for inventory in inventories.values()), default=0)
+        min_bytes = max_bytes * (1 - CAPACITY_MARGIN_FRACTION) - CAPACITY_MARGIN_BYTES
 
-        self.backup_id = max(sorted(self._peers.keys() & voter_ids), key=rank_peer, default=None)
+        def rank_peer(replica_id: int) -> tuple[bool, int, bool]:
+            inventory = inventories[replica_id]
+            is_eligible = not inventory.has_disk_problem or inventory.capacity_bytes >= min_bytes
+            return is_eligible, inventory.byte_count, replica_id == self.backup_id
+
+        self.backup_id = max(inventories, key=rank_peer, default=None)
 
     def _measure_copy(self, run: RunState, replicas: ReplicaSet, peer_ids: list[int]) -> set[int]:
         """Update `status` and the removal gate. Return the followers whose rows are redundant."""
@@ -266,7 +292,8 @@ class RowCopier:
         leaving_ids = set(peer_ids).difference(replicas.voter_ids)
         if replicas.phase == "leaving" and leaving_ids.isdisjoint(awaited_ids):
             needed_bytes = sum(coverage.needed_bytes.get(replica_id, 0) for replica_id in leaving_ids)
-            self._removal_gate.record_progress(replicas.version, needed_bytes, now)
+            shared_bytes = [sum(sizes[i] for i in leaving_ids) for sizes in coverage.shared_bytes]
+            self._removal_gate.record_progress(replicas.version, needed_bytes, shared_bytes, now)
         return {
             i
             for i, size in coverage.needed_bytes.items()
@@ -298,6 +325,8 @@ class RowCopier:
             store.weights_id,
             self._leader_id,
             is_redundant,
+            store.disk.capacity_bytes,
+            self._leader_time,
         )
         self._send_to_peer(replica_id, local.SendInventory(replica_id, msgspec.msgpack.encode(inventory)))
 

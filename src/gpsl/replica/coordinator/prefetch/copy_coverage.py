@@ -1,9 +1,8 @@
 """Compares the leader's row store with its followers' inventories, without I/O."""
 
 import logging
-import math
-from collections import defaultdict
-from collections.abc import Mapping
+from collections import Counter, defaultdict
+from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 from gpsl.ledger.run_state import RunState
@@ -32,6 +31,8 @@ class Coverage(NamedTuple):
     """Of those that any replica has, and the leader or the backup lacks."""
     needed_bytes: dict[int, int]
     """By follower, the sum of what the leader and the backup each lack of its blocks."""
+    shared_bytes: tuple[Counter[int], Counter[int]]
+    """By follower, what the leader has of its blocks, and what the backup has of them."""
 
 
 def measure_coverage(
@@ -50,19 +51,25 @@ def measure_coverage(
                 stored_count += stop - start
                 uncopied_count += count_uncopied_blocks(key, start, stop)
     unfetched, needed_bytes = defaultdict[StreamKey, IntervalSet](IntervalSet), dict.fromkeys(followers, 0)
+    leader_bytes, backup_bytes = Counter[int](), Counter[int]()
     for replica_id, copies in followers.items():
         for key, copy in copies.items():
             stored = store.streams[key].stored if key in store.streams else IntervalSet()
             for start, stop in _list_usable_blocks(run, store, copy):
+                leader_bytes[replica_id] += (stop - start) * block_bytes
                 for low, high in stored.list_gaps(start, stop):
                     unfetched[key].add_interval(low, high)
                     needed_bytes[replica_id] += (high - low) * block_bytes
+                    leader_bytes[replica_id] -= (high - low) * block_bytes
                 if backup is not None and copies is not backup:
-                    needed_bytes[replica_id] += count_uncopied_blocks(key, start, stop) * block_bytes
+                    missing_count = count_uncopied_blocks(key, start, stop)
+                    needed_bytes[replica_id] += missing_count * block_bytes
+                    backup_bytes[replica_id] += (stop - start - missing_count) * block_bytes
     return Coverage(
         (stored_count - uncopied_count) * block_bytes,
         (uncopied_count + sum(map(len, unfetched.values()))) * block_bytes,
         needed_bytes,
+        (leader_bytes, backup_bytes),
     )
 
 
@@ -91,13 +98,20 @@ class RemovalGate:
         self.released_version = 0
         """Of the `ReplicaSet` whose leaving replicas are no longer needed."""
         self._version = 0
-        self._min_needed_bytes = math.inf
+        self._max_shared_bytes: Sequence[int] = ()
         self._deadline = 0.0
 
-    def record_progress(self, version: int, needed_bytes: int, now: float) -> None:
-        """The remaining replicas may have no room for the rows, so a stalled copy releases the change too."""
-        if version != self._version or needed_bytes < self._min_needed_bytes:
-            self._version, self._min_needed_bytes = version, needed_bytes
+    def record_progress(
+        self, version: int, needed_bytes: int, shared_bytes: Sequence[int], now: float
+    ) -> None:
+        """The remaining replicas may have no room for the rows, so a stalled copy releases the change too.
+
+        Only a new maximum in `shared_bytes` is progress, since each commit also lowers `needed_bytes`.
+        """
+        max_bytes = list(map(max, shared_bytes, self._max_shared_bytes))
+        if version != self._version or max_bytes != self._max_shared_bytes:
+            self._max_shared_bytes = max_bytes if version == self._version else list(shared_bytes)
+            self._version = version
             self._deadline = now + REMOVAL_STALL_TIMEOUT_S
         if version != self.released_version and (not needed_bytes or now > self._deadline):
             if needed_bytes:

@@ -39,6 +39,11 @@ class DiskMonitor:
             self.error or self._is_full * f"its last {self._reserved_bytes:,} bytes are reserved for the log"
         )
 
+    @property
+    def capacity_bytes(self) -> int:
+        """`limit_bytes`, or 0 before the first measurement and after an error."""
+        return 0 if self.error or self.limit_bytes == sys.maxsize else self.limit_bytes
+
     def reserve_space(self, state_bytes: int) -> None:
         self._reserved_bytes = RESERVED_BYTES + RESERVED_STATE_COUNT * state_bytes
         broadcast_command(self._environment, local.ReserveDiskSpace(self._reserved_bytes // 2))

@@ -41,6 +41,10 @@ class StoreInventory(msgspec.Struct, array_like=True):
     """As the sender knows it."""
     is_redundant: bool = False
     """From the leader: it and its backup have all usable rows of the receiver, which must delete them."""
+    capacity_bytes: int = 0
+    """The sender's `DiskMonitor.capacity_bytes`."""
+    leader_time: float = 0.0
+    """The leader's clock when it sent this inventory, or the last one that the sender has handled."""
 
 
 INVENTORY_DECODER = msgspec.msgpack.Decoder(StoreInventory)
