@@ -324,9 +324,10 @@ def test_deleted_run_keeps_no_validation_rows():
         store.send_request(api.StopRun())
         store.scheduler.run_for(5.0)
         assert run.is_finished and len(store.list_nonempty_nodes()) == 2
+        assert store.is_safe_to_restart() and store.get_prefetch_status().copied_bytes
         store.send_request(api.DeleteRun(run.run_id))
         store.scheduler.run_for(5.0)
-        assert not store.list_nonempty_nodes()
+        assert not store.list_nonempty_nodes() and store.get_prefetch_status() is None
 
 
 def mutate_value(value, random):

@@ -17,7 +17,8 @@ class LeadMeter:
     def __init__(self, run: RunState, prefetcher: Prefetcher) -> None:
         """`run` is the committed state."""
         self.lead_steps: int | None = None
-        """The steps that need no further upload. None unless clients upload ahead."""
+        """The steps that need no further upload. None unless clients upload ahead, or the final evaluation
+        has stored rows."""
         self.limiting_clients: list[tuple[int, int]] = []
         """The lead steps and the index of the clients with the least lead, among those that owe rows."""
         self.uploaded_client_count = 0
@@ -30,7 +31,9 @@ class LeadMeter:
     def handle_tick(self, now: float) -> None:
         run = self._run
         if run.is_finished or not self._prefetcher.is_active:
-            self.lead_steps, self.limiting_clients = None, []
+            copy = self._prefetcher.copier.status
+            has_validation_rows = run.is_finished and (copy.copied_bytes or copy.uncopied_bytes)
+            self.lead_steps, self.limiting_clients = 0 if has_validation_rows else None, []
         elif now >= self._measured_at + MEASUREMENT_INTERVAL_S:
             self._measured_at = now
             self._count_uploaded_clients()
