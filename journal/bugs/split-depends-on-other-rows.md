@@ -7,7 +7,7 @@ A second `split_dataset` on a result had no validation sample.
 
 **Cause.** The hash included the index of a `ConcatDataset`'s part. A placeholder was recognized only by its share of the file. Both calls compared one hash with their fraction.
 
-**Fix.** Every part has the prefix `0/`, so a first part keeps its former split. A placeholder is recognized by its text: a known word, or a value that looks like no id
+**Fix.** The hash omits the part's index (split-depends-on-all-parts.md has the final rule). A placeholder is recognized by its text: a known word, or a value that looks like no id
 and has 50 images and 10 times those of the median patient. The hash of a nested call has its depth as a salt.
 
 A new run has the setting `has_stable_split`. Without it, the Task's dataset methods run under the former rules. A client also keeps those if it has stored the run's history

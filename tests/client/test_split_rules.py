@@ -8,6 +8,7 @@ from gpsl import split_dataset
 from gpsl.client.datasets.dataset_layers import copy_wrappers
 from gpsl.client.datasets.sample_keys import list_group_keys
 from gpsl.client.validation.split_store import SPLIT_HISTORIES_DIRECTORY_NAME
+from gpsl.model.split_rules import select_split_rules
 from gpsl.model.task import find_sample_ids
 from tests.client.split_clinic import Clinic
 from tests.client.test_evaluation_splits import evaluate_weights
@@ -55,17 +56,73 @@ def test_second_split_and_copies_keep_the_groups_of_the_first():
     assert len(set(list_group_keys(copy_wrappers(sides[1])))) == len(validation)
 
 
-def test_directories_with_few_equally_named_images_are_split_and_keep_their_sides(tmp_path):
-    def list_validation_paths(parts):
-        _, validation = split_dataset(dataset := ConcatDataset(parts), 0.3)
-        paths = [part.directory / name for part in dataset.datasets for name in part.sample_ids]
-        return {paths[row] for row in validation.indices}
+def create_parts(root, directory_names, image_count):
+    for name in directory_names:
+        (root / name).mkdir(parents=True, exist_ok=True)
+    rows = [(f"{index}.png", 0) for index in range(image_count)]
+    return [load_images(root / name, rows, "site") for name in directory_names]
 
-    parts = []
-    for index in range(100):
-        (directory := tmp_path / str(index) / "images").mkdir(parents=True)
-        parts.append(load_images(directory, [("1.png", 0), ("2.png", 0)], "site"))
-    assert 30 < len(paths := list_validation_paths(parts[10:])) < 80 and paths <= list_validation_paths(parts)
+
+def list_validation_paths(root, parts):
+    with select_split_rules(False, data_directory=root):
+        _, validation = split_dataset(ConcatDataset(parts), 0.3)
+    paths = [(part.directory / name).relative_to(root) for part in parts for name in part.sample_ids]
+    return {paths[row] for row in validation.indices}
+
+
+@pytest.mark.parametrize(("part_count", "image_count"), [(100, 2), (40, 5)])
+def test_image_keeps_its_side_through_new_parts_growth_and_another_mount(tmp_path, part_count, image_count):
+    names = [".", *(f"2026/{index}/images" for index in range(part_count))]
+    paths = list_validation_paths(tmp_path / "a", create_parts(tmp_path / "a", names, image_count))
+    assert 40 < len(paths) < 80
+    parts = create_parts(tmp_path / "b", ["2025/new", *names[::-1]], 12)
+    grown = list_validation_paths(tmp_path / "b", parts)
+    assert paths == {x for x in grown if int(x.stem) < image_count and x.parts[0] != "2025"}
+
+
+def test_parts_with_equal_ids_have_the_fraction_and_the_former_split():
+    dataset = ConcatDataset([NumberedSamples(range(25), True)] * 20)
+    with select_split_rules(is_former=True):
+        expected = split_dataset(dataset, 0.1)[1].indices
+    assert split_dataset(dataset, 0.1)[1].indices == expected and 30 < len(expected) < 70
+
+
+def start_former_run(tmp_path):
+    """A client with the former rules serves a run that has `has_stable_split`."""
+    clinic = Clinic(tmp_path, split_parts)
+    clinic.has_stable_split = False
+    clinic.restart_client()
+    assert clinic.run_epoch() == FORMER_SPLIT
+    clinic.summary = msgspec.msgpack.encode(msgspec.msgpack.decode(clinic.summary)[:10])  # As in 0.5.0.
+    clinic.has_stable_split = True
+    return clinic
+
+
+@pytest.mark.parametrize("has_initial_weights", [False, True])
+@pytest.mark.parametrize("first_request", ["request_rows", "run_evaluation", "run_epoch"])
+def test_split_rules_survive_a_state_loss(tmp_path, first_request, has_initial_weights):
+    clinic = start_former_run(tmp_path)
+    if has_initial_weights:
+        clinic.start_run(has_initial_weights=True)
+        assert clinic.run_epoch() == FORMER_SPLIT
+    clinic.replace_host()
+    assert getattr(clinic, first_request)()
+    assert clinic.run_evaluation() == clinic.run_epoch() == FORMER_SPLIT
+
+
+def test_evaluation_after_a_state_loss_keeps_the_split_of_its_export(tmp_path):
+    clinic = start_former_run(tmp_path)
+    clinic.replace_host()
+    assert evaluate_weights(clinic, (), 0) == FORMER_SPLIT
+
+
+def test_run_from_initial_weights_keeps_only_the_part_indices(tmp_path):
+    clinic = start_former_run(tmp_path)
+    for _ in range(2):
+        clinic.start_run(has_initial_weights=True)
+        assert clinic.run_epoch() == FORMER_SPLIT
+        clinic.restart_client()
+        assert clinic.run_evaluation() == FORMER_SPLIT and not clinic.worker._source.has_former_split
 
 
 @pytest.mark.parametrize("former_component", ["leader", "client"])

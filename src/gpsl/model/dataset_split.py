@@ -1,9 +1,11 @@
 """A validation split that keeps each patient on one side, and stays the same when a client's data grows."""
 
 import hashlib
+import logging
 import os
-import statistics
+from collections import Counter
 from collections.abc import Iterable, Sequence, Sized
+from pathlib import Path
 from typing import Any, TypeVar, cast
 
 from torch.utils.data import ConcatDataset, Dataset, Subset
@@ -16,13 +18,12 @@ from gpsl.model.sample_groups import (
     read_sample_groups,
     read_split_groups,
 )
-from gpsl.model.split_rules import has_former_split_rules
+from gpsl.model.split_rules import get_split_rules
 from gpsl.model.task import find_sample_ids
 
-SampleT = TypeVar("SampleT")
+logger = logging.getLogger(__name__)
 
-MIN_PART_SAMPLES = 10
-"""Smaller parts of a `ConcatDataset` that repeat each other's ids have too few distinct ids for a split."""
+SampleT = TypeVar("SampleT")
 
 
 def split_dataset(
@@ -36,18 +37,22 @@ def split_dataset(
     """
     if not 0 <= validation_fraction <= 1:
         raise TaskError(f"split_dataset: validation_fraction must be from 0 to 1, not {validation_fraction}")
-    sample_count, is_former = len(cast(Sized, dataset)), has_former_split_rules()
+    sample_count = len(cast(Sized, dataset))
+    is_former, has_indexed_parts, data_directory = get_split_rules()
     if groups is None:
         group_keys = find_groups(dataset, read_sample_groups if is_former else _read_default_groups)
     else:
         group_keys = normalize_groups(groups, sample_count, "split_dataset: groups")
-    sample_ids = find_sample_ids(dataset) if is_former else _find_stable_ids(dataset)
+    if has_indexed_parts or (group_keys and all(group_keys)):
+        sample_ids = find_sample_ids(dataset)
+    else:
+        sample_ids = _find_stable_ids(dataset, data_directory)
     split_count = 0 if is_former else _count_splits(dataset, set())
     salt = split_count.to_bytes(hashlib.blake2b.SALT_SIZE)  # Zeros are the default.
     rows: tuple[list[int], list[int]] = [], []
     for row, sample_key in enumerate(range(sample_count) if sample_ids is None else sample_ids):
         key = (group_keys and group_keys[row]) or str(sample_key)
-        digest = hashlib.blake2b(key.encode(), digest_size=8, salt=salt).digest()
+        digest = hashlib.blake2b(key.encode(errors="surrogatepass"), digest_size=8, salt=salt).digest()
         rows[int.from_bytes(digest) < validation_fraction * 2**64].append(row)
     subsets = Subset(dataset, rows[False]), Subset(dataset, rows[True])
     for subset in subsets:
@@ -61,28 +66,42 @@ def _read_default_groups(dataset: Any) -> Groups | None:
     return read_sample_groups(dataset) or read_split_groups(dataset)
 
 
-def _find_stable_ids(dataset: Dataset[Any]) -> Sequence[str] | None:
-    """Give every part of a `ConcatDataset` the first part's prefix, since a new part can shift the others."""
-    parts: list[Any] = []
+def _find_stable_ids(dataset: Dataset[Any], data_directory: Path | None) -> Sequence[str] | None:
+    """Return ids without the index of a `ConcatDataset`'s part, since a new part can shift the others.
 
-    def record_part(_: int, part: Dataset[Any]) -> str:
-        parts.append(part)
-        return "0/"
+    An image has its part's directory instead. Ids that are still equal get their occurrence number.
+    """
+    prefixes: list[str] = []
 
-    ids = find_sample_ids(dataset, record_part)
-    parts = [part for part in parts if not isinstance(part, ConcatDataset)]
-    if ids is None or not parts:
+    def get_prefix(_: int, part: Any) -> str:
+        while type(part) is Subset:
+            part = part.dataset
+        is_image_part = getattr(part, "reports_pixels", False)
+        prefixes.append(_get_directory_prefix(part.directory, data_directory) if is_image_part else "")
+        return prefixes[-1]
+
+    ids = find_sample_ids(dataset, get_prefix)
+    if ids is None or not prefixes:
         return ids
-    if 2 * len(set(ids)) >= len(ids) or statistics.median(map(len, parts)) >= MIN_PART_SAMPLES:
-        return ids
-    if not all(getattr(part, "reports_pixels", False) for part in parts):
-        return find_sample_ids(dataset)
-    root = os.path.commonpath([part.directory for part in parts])
+    if data_directory is None and any(prefixes):
+        logger.warning(
+            "split_dataset has no client.data_dir here, so its split of ImageDataset parts without patients "
+            "may differ from that of the same call in Task.load_dataset"
+        )
+    counts, unique_ids = Counter[str](), []
+    for sample_id in ids:
+        unique_ids.append(f"{counts[sample_id]}/{sample_id}")
+        counts[sample_id] += 1
+    return unique_ids
 
-    def get_directory(_: int, part: Any) -> str:
-        return "" if isinstance(part, ConcatDataset) else f"{os.path.relpath(part.directory, root)}/"
 
-    return find_sample_ids(dataset, get_directory)
+def _get_directory_prefix(directory: Path, data_directory: Path | None) -> str:
+    """Use the path within `data_directory`, or else the name, because another host may have other mounts."""
+    for normalize in (os.path.abspath, os.path.realpath) if data_directory else ():
+        path, root = Path(normalize(directory)), normalize(cast(Path, data_directory))
+        if path.is_relative_to(root):
+            return "".join(f"{name}/" for name in path.relative_to(root).parts)
+    return f"{directory.name}/"
 
 
 def _count_splits(dataset: object, visited_ids: set[int]) -> int:

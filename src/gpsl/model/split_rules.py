@@ -6,19 +6,35 @@ second split, and recognize fewer patients. The selection is global, because a T
 
 import contextlib
 from collections.abc import Iterator
+from pathlib import Path
+from typing import NamedTuple
 
-_is_former = False
+
+class SplitRules(NamedTuple):
+    is_former: bool = False
+    has_indexed_parts: bool = False
+    """Whether the hash has the index of a `ConcatDataset`'s part, as it has with `is_former`."""
+    data_directory: Path | None = None
+
+
+_rules = SplitRules()
+
+
+def get_split_rules() -> SplitRules:
+    return _rules
 
 
 def has_former_split_rules() -> bool:
-    return _is_former
+    return _rules.is_former
 
 
 @contextlib.contextmanager
-def select_split_rules(is_former: bool) -> Iterator[None]:
-    global _is_former
-    previous, _is_former = _is_former, is_former
+def select_split_rules(
+    is_former: bool, has_indexed_parts: bool = False, data_directory: Path | None = None
+) -> Iterator[None]:
+    global _rules
+    previous, _rules = _rules, SplitRules(is_former, is_former or has_indexed_parts, data_directory)
     try:
         yield
     finally:
-        _is_former = previous
+        _rules = previous

@@ -33,6 +33,8 @@ class DatasetSource:
     """Receives the duration in seconds of each call of a dataset method that returns."""
     has_former_split: bool = False
     """Whether the client keeps a split of 0.5.0, even if a later release has started the run."""
+    has_indexed_parts: bool = False
+    """See `SplitRules`. A run inherits it with its initial weights."""
     scopes: LoadScopes = dataclasses.field(default_factory=LoadScopes)
     labels_files: list[LabelsFile] = dataclasses.field(default_factory=list)
     """Those that the last `load_dataset` call has opened."""
@@ -142,7 +144,7 @@ class DatasetSource:
         self.engine.load_count += 1
         with (
             self.report_duration(),
-            select_split_rules(self.has_former_split),
+            select_split_rules(self.has_former_split, self.has_indexed_parts, self.context.data_dir),
             track_labels_files(former_files) as self.labels_files,
             self.engine.forbid_weight_changes("load_dataset"),
             self.engine.server_values.forbid_changes("load_dataset"),
@@ -159,7 +161,7 @@ class DatasetSource:
         try:
             with (
                 self.report_duration(),
-                select_split_rules(self.has_former_split),
+                select_split_rules(self.has_former_split, self.has_indexed_parts, self.context.data_dir),
                 self.engine.server_values.forbid_changes("load_validation_dataset"),
             ):
                 return self.engine.task.load_validation_dataset(self.context)

@@ -50,6 +50,7 @@ class InventoryTaker:
             request.previous_allocation,
         )
         seed, client = training.get_order_seed(), self._source.client_index
+        epochs.splits.apply_ledger_rules(request.split_context)
         if request.split_context.epoch:  # The opening of that epoch may not have committed yet.
             epochs.set_training_epoch(request.split_context.epoch - 1)
         previous, previous_tail, tail = None, list[int](), list[int]()

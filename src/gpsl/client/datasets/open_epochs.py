@@ -274,6 +274,15 @@ class OpenEpochs:
 
     def open_allocation(self, allocation: Allocation) -> EpochData:
         """Return the data of `allocation`, which is not necessarily selected."""
+        try:
+            return self._open_with_present_rules(allocation)
+        except SampleListChangedError:
+            if not self.splits.try_former_rules(lambda: self._open_with_present_rules(allocation)):
+                self.discard_epoch(allocation.epoch)
+                raise
+        return self.data_by_epoch[allocation.epoch]
+
+    def _open_with_present_rules(self, allocation: Allocation) -> EpochData:
         epoch = allocation.epoch
         if (data := self.data_by_epoch.get(epoch)) and data.allocation == allocation:
             return data

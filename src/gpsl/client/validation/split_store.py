@@ -3,13 +3,14 @@
 An inventory adds a generation, and reports its `SplitSummary`. Each later request has the last summary that
 has committed, which selects the history. If no stored history has it, the state is lost or out of date, and
 the history begins anew from that summary. A run from initial weights begins with the histories of their
-`Lineage`. Format 2 is `_RunFile` in MessagePack. Format 1 lacks its last four fields.
+`Lineage`. Format 2 is `_RunFile` in MessagePack. Format 1 lacks the fields from `source_names` on.
 """
 
 import contextlib
 import hashlib
 import logging
 import math
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any, Literal
 
@@ -79,6 +80,7 @@ class _RunFile(msgspec.Struct, frozen=True):
     """The run's last committed summary, if a later run has found that no version has it."""
     has_former_split: bool = True
     """The flag of `DatasetSource` for `versions`. 0.5.0 also serves the runs that later releases start."""
+    has_indexed_parts: bool = False
     list_digest: bytes = b""
     """Of the sample list of the last inventory, until an allocation shows that it has committed."""
 
@@ -100,6 +102,7 @@ class SplitStore:
         self._cached_keys: tuple[Dataset[Any], int, Array] | None = None
         """A training dataset, the `call_count` of `source` at which it was listed, and its rows' keys."""
         self._has_split_rules = False
+        """Whether a stored history has determined the flags of `source`."""
         with contextlib.suppress(StateFileError):  # `load_training_dataset` reports it.
             self._restore_split_rules()
 
@@ -110,6 +113,36 @@ class SplitStore:
             former = None if stored.versions else self._read_former_split(self._run_name)
             self._source.is_split_random = stored.is_split_random or bool(former and former.is_random)
         return self._source.load_training_dataset(epoch)
+
+    def apply_ledger_rules(self, context: SplitContext) -> None:
+        """Without a stored history, keep the rules of this run's or the exported run's summary.
+
+        A run from other initial weights keeps only the part indices. The other former rules were wrong.
+        """
+        self._restore_split_rules()
+        if self._has_split_rules or not (summary := self._decode_summary(context)):
+            return
+        is_same_run = summary.run_id in (self._run_id, self._source.engine.settings.weights_run_id)
+        self._source.has_former_split |= is_same_run and summary.has_former_split
+        if is_same_run or context.has_initial_weights:
+            self._source.has_indexed_parts |= summary.has_former_split or summary.has_indexed_parts
+
+    def try_former_rules(self, open_allocation: Callable[[], object]) -> bool:
+        """Without a stored history, keep the first rules with which `open_allocation` succeeds, if any.
+
+        An allocation has no summary, but its digest identifies the committed samples.
+        """
+        source = self._source
+        if self._has_split_rules or source.has_former_split:
+            return False
+        previous = source.has_indexed_parts
+        for is_former in (True,) if previous else (False, True):
+            source.has_former_split, source.has_indexed_parts = is_former, True
+            with contextlib.suppress(Exception):  # The caller reports the error of the present rules.
+                open_allocation()
+                return True
+        source.has_former_split, source.has_indexed_parts = False, previous
+        return False
 
     def list_split(self, training: Dataset[Any]) -> SplitListing:
         """Load the validation dataset too. If it fails, only an evaluation reports that."""
@@ -138,6 +171,11 @@ class SplitStore:
         fields = SplitSummary.from_history(
             self._run_id, history, listing, self._salt, stored.copied_keys, step
         )
+        rules = {
+            "has_former_split": self._source.has_former_split,
+            "has_indexed_parts": self._source.has_indexed_parts,
+        }
+        fields = replace(fields, **rules)
         summary = msgspec.msgpack.encode(
             replace(fields, has_sources=context.has_initial_weights, has_inherited=base.has_inherited)
         )
@@ -145,9 +183,7 @@ class SplitStore:
         versions = replace(base, history=history, summary_digests=digests), base
         sources = self.list_source_runs(context)
         stored = _RunFile(2, versions, epoch, is_random, stored.copied_keys, is_evaluation, sources)
-        self._write_file(
-            replace(stored, has_former_split=self._source.has_former_split, list_digest=list_digest)
-        )
+        self._write_file(replace(stored, list_digest=list_digest, **rules))
         if description := describe_skips(summary, self._run_id):
             logger.warning("from epoch %d, this client %s", epoch, description)
         return summary
@@ -236,7 +272,7 @@ class SplitStore:
         try:
             return msgspec.msgpack.decode(context.summary, type=SplitSummary) if context.summary else None
         except (msgspec.DecodeError, UnicodeError, RecursionError):
-            return SplitSummary(1, self._run_id, 0, 0, None, context.step)
+            return SplitSummary(1, self._run_id, 0, 0, None, context.step, has_former_split=False)
 
     def _restore_split_rules(self) -> None:
         """Keep the rules of this run's history, or else of the run whose export it evaluates."""
@@ -244,8 +280,10 @@ class SplitStore:
             stored, exported_name = self._read_file(), self._source.engine.settings.weights_run_id.hex()
             if exported_name and not stored.versions:
                 stored = self._read_file(exported_name)
-            self._source.has_former_split |= bool(stored.versions) and stored.has_former_split
-            self._has_split_rules = True
+            if stored.versions:
+                self._source.has_former_split |= stored.has_former_split
+                self._source.has_indexed_parts |= stored.has_indexed_parts
+                self._has_split_rules = True
 
     def _find_version(self, context: SplitContext, run_name: str = "") -> _Version | None:
         """A request may wait for so long that its summary is no longer the last one of any version."""

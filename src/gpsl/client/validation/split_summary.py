@@ -37,9 +37,12 @@ class SplitSummary(SummaryHeader, frozen=True):
     buckets: bytes = b""
     large_buckets: bytes = b""
     has_sources: bool = True
-    """Whether earlier runs may have trained the run's initial weights. 0.5.0 lacks this and the next."""
+    """Whether earlier runs may have trained the run's initial weights. 0.5.0 lacks this and the rest."""
     has_inherited: bool = False
     """Whether the admitted keys exclude the samples of those runs."""
+    has_former_split: bool = True
+    has_indexed_parts: bool = False
+    """This and the previous field are the flags of `DatasetSource`."""
 
     @classmethod
     def from_history(

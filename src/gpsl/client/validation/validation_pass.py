@@ -56,6 +56,7 @@ class ValidationPass:
 
     def run_validation(self, request: wire.ValidationRequest) -> Generator[None, None, wire.ValidationReply]:
         if request.first_row == 0:
+            self._splits.apply_ledger_rules(request.split_context)
             self.__dict__.pop("_validation_loader", None)
             self._filter = None
         self._checksums.begin_reply(request)
