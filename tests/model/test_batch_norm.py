@@ -79,6 +79,13 @@ class CustomNorm(nn.Module):
         return nn.functional.batch_norm(inputs, self.running_mean, self.running_var, training=self.training)
 
 
+@pytest.mark.parametrize("class_name", ["AbnormalityHead", "RunningNormalizer", "RunningNorm"])
+def test_other_module_with_a_running_mean_is_not_frozen(class_name):
+    module = type(class_name, (nn.Module,), {})()
+    module.running_mean, module.running_var = torch.zeros(4), torch.ones(4)
+    assert gpsl.freeze_batch_norm(module).train().training
+
+
 def reload_module(module):
     torch.jit.save(module, file := io.BytesIO())
     return torch.jit.load(io.BytesIO(file.getvalue()))

@@ -18,6 +18,7 @@ from gpsl.errors import TaskError
 ModuleT = TypeVar("ModuleT", bound=torch.nn.Module)
 
 _FROZEN_FLAG = "_has_frozen_statistics"
+_LAYER_NAME_PATTERN = re.compile("(batch|instance)_?(re)?norm", re.IGNORECASE)
 _TRAINING_ARGUMENT_INDEX = 5
 """In the operators `batch_norm` and `instance_norm`, whose `running_mean` has index 3."""
 
@@ -84,10 +85,26 @@ def _check_running_statistics(name: str, layer: torch.nn.Module) -> None:
 
 
 def _tracks_running_statistics(layer: torch.nn.Module) -> bool:
-    """A scripted or a custom layer does not derive from PyTorch's classes."""
-    is_normalization = isinstance(layer, _NormBase) or "norm" in _get_class_name(layer).lower()
-    has_statistics = is_normalization and getattr(layer, "running_mean", None) is not None
+    has_statistics = getattr(layer, "running_mean", None) is not None and _is_normalization_layer(layer)
     return has_statistics and bool(getattr(layer, "track_running_stats", True))
+
+
+def _is_normalization_layer(layer: torch.nn.Module) -> bool:
+    """A scripted or a custom layer does not derive from PyTorch's classes.
+
+    Other modules, such as an input normalizer, may have a `running_mean` that must keep changing.
+    """
+    class_name = _get_class_name(layer)
+    if isinstance(layer, _NormBase) or _LAYER_NAME_PATTERN.search(class_name):
+        return True
+    if not (hasattr(layer, "running_var") and re.search("Norm(?![a-z])", class_name)):
+        return False
+    if isinstance(layer, torch.jit.ScriptModule):
+        source = getattr(layer, "code", "")
+    else:
+        source = " ".join(getattr(getattr(layer.forward, "__code__", None), "co_names", ()))
+    has_parameters = any(True for _ in layer.parameters(recurse=False))
+    return has_parameters or bool(_LAYER_NAME_PATTERN.search(source))
 
 
 def _has_constant_training_mode(layer: torch.nn.Module) -> bool:

@@ -2,11 +2,14 @@
 
 import contextlib
 import functools
+import json
+import sys
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any, NoReturn
 
 MAX_CONDITION_COUNT = 5
 """In one pass. Each combination of their outcomes takes a pass."""
+_LOG_MODULE_PREFIXES = ("tensorboardX.", "torch.utils.tensorboard.")
 
 
 class Conditions:
@@ -66,6 +69,12 @@ class WriteOnlyValue:
         self.is_read = True
         return self._conditions.take_outcome()
 
+    def __int__(self) -> int:
+        """A log writer converts its step number, and returns nothing to the pass."""
+        if not sys._getframe(1).f_globals.get("__name__", "").startswith(_LOG_MODULE_PREFIXES):
+            self._refuse()
+        return 0
+
     def __hash__(self) -> int:
         self._refuse()
 
@@ -80,14 +89,20 @@ class WriteOnlyValue:
 def shadow_conversions(namespaces: Iterable[dict[str, Any]]) -> Iterator[None]:
     """In the code with these globals, let `len` or `int` of a `WriteOnlyValue` be that value.
 
-    The built-in functions must return a number.
+    The built-in functions must return a number. In any code, JSON formats such a value as `repr` does.
     """
 
     def convert(function: Callable[..., object], *arguments: object, **options: object) -> object:
         is_unknown = arguments and type(arguments[0]) is WriteOnlyValue
         return arguments[0] if is_unknown else function(*arguments, **options)
 
+    def encode_object(encoder: json.JSONEncoder, value: object) -> object:
+        return repr(value) if type(value) is WriteOnlyValue else encode_default(encoder, value)
+
+    encode_default = json.JSONEncoder.default
     with contextlib.ExitStack() as stack:
+        json.JSONEncoder.default = encode_object  # type: ignore[method-assign, assignment]
+        stack.callback(setattr, json.JSONEncoder, "default", encode_default)
         for namespace in namespaces:
             for function in (x for x in (len, sum, int, float) if x.__name__ not in namespace):
                 namespace[function.__name__] = functools.partial(convert, function)

@@ -16,6 +16,7 @@ from torch.utils._pytree import tree_leaves
 from gpsl.errors import TaskError
 from gpsl.model.checks.access_paths import iterate_code_objects
 from gpsl.model.checks.cached_calls import list_cached_results
+from gpsl.model.checks.code_patterns import is_result_unread
 from gpsl.model.checks.code_search import CodeSearch
 from gpsl.model.object_kinds import is_user_module
 from gpsl.model.state.addresses import list_addresses
@@ -48,6 +49,7 @@ class CachedResults:
     def __init__(self, task: object, halves: Sequence[torch.nn.Module], step_code: CodeSearch) -> None:
         self._task, self._halves = task, halves
         functions = [x for x in step_code.objects.values() if _is_user_cache(x, type(task))]
+        functions = [x for x in functions if not is_result_unread(_list_names(x, step_code), step_code.codes)]
         self._caches = {
             f"{i} {_get_name(x)}": _Cache(x) for i, x in enumerate(sorted(functions, key=_get_name))
         }
@@ -142,6 +144,11 @@ def _is_user_cache(value: Any, task_class: type) -> bool:
         return False
     codes = iterate_code_objects(getattr(value.__wrapped__, "__code__", None))
     return not any(_PROCESS_NAMES.intersection(code.co_names) for code in codes)
+
+
+def _list_names(function: object, step_code: CodeSearch) -> set[str]:
+    namespaces = step_code.namespaces.values()
+    return {name for x in namespaces for name, value in list(x.values.items()) if value is function}
 
 
 def _get_name(function: object) -> str:

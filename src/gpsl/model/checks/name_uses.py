@@ -121,6 +121,8 @@ class _Scanner:
             case ast.Call(ast.Name("setattr") | ast.Attribute(_, "register_buffer")):
                 return Use.ASSIGNMENT
         match parent:
+            case ast.FormattedValue() if self._is_assertion_message(self.parents[parent]):
+                return 0
             case ast.Call(function) if function is node:
                 return Use.CALL
             case ast.Assign([ast.Name(alias)]) if alias in self._aliases:
@@ -139,6 +141,9 @@ class _Scanner:
             case ast.Call() | ast.keyword(str()):
                 return Use.CONTENT
         return Use.CONTENT | Use.ANY_ITEM
+
+    def _is_assertion_message(self, node: ast.AST) -> bool:
+        return isinstance(statement := self.parents[node], ast.Assert) and statement.msg is node
 
     def _classify_member(self, node: ast.AST, member: str) -> int:
         call = self.parents[node]

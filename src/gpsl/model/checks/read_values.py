@@ -20,6 +20,7 @@ import numpy as np
 import torch
 from torch import nn
 
+from gpsl.model.checks.code_patterns import LOG_WRITER_NAMES, writes_only_logs
 from gpsl.model.checks.code_search import (
     HOOK_NAMES,
     CodeSearch,
@@ -42,7 +43,7 @@ _CONTAINER_TYPES = (dict, list, tuple, set, frozenset, deque)
 _ARRAY_TYPES = (torch.Tensor, np.ndarray, bytearray)
 _STEP_METHOD_NAMES = ("compute_loss", "build_optimizer", "build_client_optimizer", "build_scheduler")
 _GRADIENT_HOOK_NAMES = ("_backward_hooks", "_post_accumulate_grad_hooks")
-_LOG_FUNCTION_NAMES = frozenset({"append", "update", "print", "write", "info", "debug", "__setitem__"})
+_LOG_FUNCTION_NAMES = LOG_WRITER_NAMES | {"append", "update", "__setitem__"}
 
 
 class ReadValues:
@@ -59,7 +60,7 @@ class ReadValues:
         The clients also run `hooks`, and receive `sent_tensors` besides the state of `modules`.
         """
         self._task, self._modules, self._server_model = task, modules, server_model
-        self._search = CodeSearch(task, modules, hooks)
+        self._search = CodeSearch(task, modules, [x for x in hooks if not _is_log_hook(task, x)])
         self._parameters = {
             f"{path}.{name}.requires_grad": parameter
             for path, module in modules.items()
@@ -118,7 +119,18 @@ class ReadValues:
                 uses[name] = 0  # A hook of PyTorch derives it in each pass.
             elif isinstance(value, list | dict | set) and not value and not self._is_step_value(name, value):
                 uses[name] = use | Use.ACCUMULATION  # Only the client's code can fill it.
+            elif use & Use.ASSIGNMENT and self._is_helper_cache(namespace, name):
+                uses[name] = 0
         return uses
+
+    def _is_helper_cache(self, namespace: SearchedNamespace, name: str) -> bool:
+        """Return whether only the client's code writes this attribute. Another class may use `name` too."""
+        kind: Any = type(namespace.owner)
+        if namespace.is_library or issubclass(kind, nn.Module) or not is_helper_class(kind):
+            return False
+        search = self._step_search
+        uses = search.list_uses(namespace.scopes).get(name, 0) | search.list_key_uses(kind).get(name, 0)
+        return not uses & Use.WRITE
 
     def _is_step_value(self, name: str, value: object) -> bool:
         return name in self._step_uses or id(value) in self._step_search.objects
@@ -296,6 +308,12 @@ def has_result(hook: Any) -> bool:
     # A lambda returns the result of its `append` or `print`.
     names = function.__code__.co_names if getattr(function, "__name__", "") == "<lambda>" else ()
     return not (is_procedure(function) or _LOG_FUNCTION_NAMES.intersection(names))
+
+
+def _is_log_hook(task: object, hook: object) -> bool:
+    """A hook without a result may still change a gradient in place."""
+    codes = () if has_result(hook) else CodeSearch(task, {}, [hook]).codes
+    return bool(codes) and all(map(writes_only_logs, codes))
 
 
 def _hash_array(value: Any) -> object:

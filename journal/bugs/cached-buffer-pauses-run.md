@@ -1,0 +1,13 @@
+# A cached scratch buffer paused the run
+
+Case `cached_buffer_pauses_run_after_failover`, found by an independent test of the Task checks. 0.5.0 did not have the bug.
+
+**Symptom.** After a failover or an epoch, a function with `lru_cache` had "another result".
+
+**Cause.** The checksum covered the in-place writes of the step that created the result.
+
+**Fix.** A result is not compared if each use in the steps first overwrites it, or only calls an `update` that writes to no other object. Exempting every result that changes in place would accept an accumulator, which a failover loses.
+
+**Test.** tests/model/test_code_patterns.py.
+
+**Cost.** Not measured.
