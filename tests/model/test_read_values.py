@@ -41,3 +41,19 @@ def test_only_a_change_of_the_function_is_reported(module_class, change, is_repo
     values = ReadValues(build_task({}), dict(stem.named_modules()), None)
     change(stem)
     assert bool(values.list_changes()) == is_reported
+
+
+class ForwardingStem(Stem):
+    def forward(self, inputs):
+        return apply_all_options(inputs, self.options)
+
+
+def apply_all_options(inputs, options):
+    return inputs * options["gain"] * sum(options.values())
+
+
+@pytest.mark.xfail(strict=True, reason="a helper that names one key hides that it reads the others")
+def test_entry_that_a_helper_reads_without_its_key_is_reported():
+    values = ReadValues(build_task({}), {"": (stem := ForwardingStem())}, None)
+    stem.options["factor"] = 2.0
+    assert values.list_changes()

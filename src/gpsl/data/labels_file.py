@@ -4,6 +4,8 @@ Rules:
 - A dataset's labels never change, because only the Task knows how it maps or filters them. A correction
   increases `correction_count`, and the client then repeats the Task's load within `track_labels_files`.
 - A repeated load gets the rows of the first one with their current labels, so it splits them as before.
+- If the load has read a table itself, that would no longer match those rows. So once the file has other
+  rows, such a load gets no corrections, and a repetition reads the present file.
 - A row is removed only if a complete file lacks it. Its image is then unreadable in every dataset.
 - A missing or invalid file changes nothing. Neither does one that this process has written, because a Task
   may write several tables to one path.
@@ -15,6 +17,8 @@ import contextvars
 import functools
 import logging
 import math
+import os
+import sys
 import time
 from collections.abc import Iterator, Sequence
 from pathlib import Path
@@ -36,6 +40,10 @@ _updates_allowed_at = -math.inf
 _TRACKED_FILES: contextvars.ContextVar[tuple[Sequence["LabelsFile"], list["LabelsFile"]] | None] = (
     contextvars.ContextVar("tracked_labels_files", default=None)
 )
+_OPENED_TABLES: contextvars.ContextVar[set[str] | None] = contextvars.ContextVar(
+    "opened_tables", default=None
+)
+_TABLE_SUFFIXES = (".csv", ".tsv", ".txt", ".json", ".xlsx", ".parquet", ".npy", ".npz", ".pkl", ".pt")
 
 
 def allow_label_updates() -> None:
@@ -49,11 +57,27 @@ def allow_label_updates() -> None:
 def track_labels_files(former_files: Sequence["LabelsFile"] = ()) -> Iterator[list["LabelsFile"]]:
     """Yield the files that the block opens. It gets the rows of `former_files`, an earlier block's result."""
     files: list[LabelsFile] = []
-    token = _TRACKED_FILES.set((former_files, files))
+    opened_tables: set[str] = set()
+    _observe_opened_tables()
+    token, tables_token = _TRACKED_FILES.set((former_files, files)), _OPENED_TABLES.set(opened_tables)
     try:
         yield files
     finally:
         _TRACKED_FILES.reset(token)
+        _OPENED_TABLES.reset(tables_token)
+        for file in files:
+            file.has_task_table |= bool(opened_tables)
+
+
+@functools.cache
+def _observe_opened_tables() -> None:
+    def handle_event(event: str, arguments: tuple[object, ...]) -> None:
+        if event == "open" and (tables := _OPENED_TABLES.get()) is not None:
+            path = os.fsdecode(arguments[0]) if isinstance(arguments[0], str | bytes | os.PathLike) else ""
+            if path.lower().endswith(_TABLE_SUFFIXES):
+                tables.add(path)
+
+    sys.addaudithook(handle_event)
 
 
 def count_corrections(files: Sequence["LabelsFile"]) -> int:
@@ -64,7 +88,11 @@ def count_corrections(files: Sequence["LabelsFile"]) -> int:
 
 def open_labels_file(path: Path, read_table: "functools.partial[LabelTable]") -> "LabelsFile":
     former_files, files = _TRACKED_FILES.get() or ((), [])
-    table, version = get_write_monitor(path).wait_for_read(read_table)
+    token = _OPENED_TABLES.set(None)
+    try:
+        table, version = get_write_monitor(path).wait_for_read(read_table)
+    finally:
+        _OPENED_TABLES.reset(token)
     file = former_files[len(files)] if len(files) < len(former_files) else None
     if not (file and file.repeat_read(read_table, table, version)):
         file = LabelsFile(path, read_table, table, version)
@@ -83,6 +111,8 @@ class LabelsFile:
         self._path, self._read_table, self._table = path, read_table, table
         self.correction_count = 0
         """The number of later tables that have corrected a label."""
+        self.has_task_table = False
+        """Whether the load has also opened a table itself, such as this file."""
         self._removed_paths: set[str] = set()
         self._removed_suffixes: set[str] = set()
         self._first_version = self._read_version = self._applied_version = version
@@ -96,6 +126,10 @@ class LabelsFile:
     def copy_table(self) -> LabelTable:
         """Return the first table's rows with their current labels. The Task may modify the result."""
         return self._table._replace(paths=list(self._table.paths), labels=self._table.labels.clone())
+
+    @property
+    def has_removed_rows(self) -> bool:
+        return bool(self._removed_paths)
 
     def has_new_version(self) -> bool:
         return self._is_replaced(self._first_version)
@@ -116,6 +150,8 @@ class LabelsFile:
     ) -> bool:
         """Take `table` as an update, unless it has other arguments or this process has written it."""
         if repr(read_table.args) != repr(self._read_table.args) or self._is_rewritten_by_task():
+            return False
+        if self._would_shift_rows(table):
             return False
         if version != self._read_version:
             self._set_pending_table(table, version)
@@ -143,6 +179,9 @@ class LabelsFile:
     def _path_set(self) -> set[str]:
         return set(self._table.paths)
 
+    def _would_shift_rows(self, table: LabelTable) -> bool:
+        return self.has_task_table and table.paths != self._table.paths
+
     def _is_rewritten_by_task(self) -> bool:
         return TASK_MODULES.get_write_count(self._path) != self._write_count
 
@@ -167,7 +206,8 @@ class LabelsFile:
         row_by_path = {path: row for row, path in enumerate(table.paths)}
         rows = torch.tensor([row_by_path.get(path, -1) for path in self._table.paths], dtype=torch.int64)
         is_listed, labels = rows >= 0, self._table.labels.clone()
-        labels[is_listed] = table.labels[rows[is_listed]]
+        if not self._would_shift_rows(table):
+            labels[is_listed] = table.labels[rows[is_listed]]
         removed_paths = self._path_set - row_by_path.keys()
         corrected_count = int((labels != self._table.labels).any(1).sum())
         if corrected_count or removed_paths != self._removed_paths:

@@ -114,7 +114,12 @@ class DatasetSource:
         return functools.partial(self._repeat_load, epoch, self._get_seed_epoch(epoch), self.labels_files)
 
     def _repeat_load(self, epoch: int, seed_epoch: int, former_files: Sequence[LabelsFile]) -> Dataset[Any]:
-        dataset, _ = self.call_load_dataset(epoch, seed_epoch, former_files)
+        try:
+            dataset, _ = self.call_load_dataset(epoch, seed_epoch, former_files)
+        except Exception:  # A load that reads its samples fails at a removed row.
+            if not any(file.has_removed_rows for file in former_files):
+                raise
+            dataset, _ = self.call_load_dataset(epoch, seed_epoch)
         self._try_load_validation_dataset()
         return dataset
 

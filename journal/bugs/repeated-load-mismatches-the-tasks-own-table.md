@@ -1,0 +1,11 @@
+# A load for corrected labels shifted the Task's own targets, or failed
+
+Cases: `added_row_shifts_task_targets`, `removed_row_fails_repeated_load`. Found by an independent test of the repeated load for corrected labels, which had caused both.
+
+**Cause.** The repeated load gives `ImageDataset` the epoch's rows. A Task that reads another column itself then had other rows, and paired each image with its neighbour's target. One that reads every sample failed at a removed row, at each retry.
+
+**Fix.** If a load opens a table itself, and the file has other rows now, the epoch keeps its labels, as in 0.5.0. A repeated load that fails beside removed rows reads the present file.
+
+**Cost.** Such corrections wait for the next epoch. A table that only native code opens, as with polars, is not noticed.
+
+**Tests.** tests/client/test_repeated_load.py.

@@ -1,0 +1,46 @@
+"""A repeated load for corrected labels keeps a Task's own table aligned, and survives a removed row."""
+
+import pytest
+
+from gpsl.data import labels_file
+from tests.cli.image_task import load_images, replace_labels, write_clinic
+from tests.client.test_worker import start_worker
+
+
+def open_source(tmp_path, monkeypatch, load_dataset):
+    monkeypatch.setattr(labels_file, "MIN_UPDATE_INTERVAL_S", 0.0)
+    source = start_worker(tmp_path, load_dataset=load_dataset)._source
+    source.load_training_dataset(0)
+    return source, source.bind_load(0)
+
+
+@pytest.mark.parametrize("has_other_rows", [False, True])
+def test_task_that_reads_the_table_itself_gets_matching_rows(tmp_path, monkeypatch, has_other_rows):
+    def load_dataset(_):
+        dataset = load_images(tmp_path, "labels.csv")
+        dataset.own_row_count = (tmp_path / "labels.csv").read_bytes().count(b"\n") - header_count
+        return dataset
+
+    rows = write_clinic(tmp_path, 12, 6, seed=0)
+    replace_labels(tmp_path, rows[1:])
+    header_count = (tmp_path / "labels.csv").read_bytes().count(b"\n") - len(rows[1:])
+    source, repeat_load = open_source(tmp_path, monkeypatch, load_dataset)
+    replace_labels(
+        tmp_path, [[name, 1 - first, second] for name, first, second in rows[not has_other_rows :]]
+    )
+    labels_file.allow_label_updates()
+    assert labels_file.count_corrections(source.labels_files) == (not has_other_rows)
+    assert len(dataset := repeat_load()) == dataset.own_row_count
+
+
+def test_load_that_reads_every_sample_survives_a_removed_row(tmp_path, monkeypatch):
+    def load_dataset(_):
+        dataset = load_images(tmp_path, "labels.csv")
+        dataset.mean = sum(dataset[index][0].mean() for index in range(len(dataset))) / len(dataset)
+        return dataset
+
+    rows = write_clinic(tmp_path, 12, 6, seed=0)
+    _, repeat_load = open_source(tmp_path, monkeypatch, load_dataset)
+    replace_labels(tmp_path, rows[1:])
+    labels_file.allow_label_updates()
+    assert len(repeat_load()) == len(rows) - 1
