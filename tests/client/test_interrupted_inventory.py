@@ -1,19 +1,27 @@
 """The pass over a dataset without ids stops with the client's hours, and continues where it stopped."""
 
+import contextlib
 import errno
 from collections import Counter
+from types import MethodType
 from unittest.mock import Mock
 
 import numpy as np
 import pytest
+import torch
+from msgspec.structs import replace
+from torch.utils.data import default_collate
 
 from gpsl.client.connection.protocol import ClientProtocol
 from gpsl.client.datasets import sample_keys
 from gpsl.client.datasets.interruption import HoursEndedError
 from gpsl.client.datasets.order_proofs import decode_proof
+from gpsl.client.datasets.row_reader import RowReader
 from gpsl.client.datasets.sample_list import SampleListChangedError
+from gpsl.client.datasets.sample_search import compute_fingerprints
 from gpsl.client.validation.key_sets import find_members, sort_distinct_keys
 from gpsl.errors import DataError
+from gpsl.model.task import Task
 from gpsl.protocol import client_messages as wire
 from gpsl.protocol.validation_skips import describe_skips
 from tests.client.test_sample_identity import NumberedSamples, open_epoch
@@ -78,8 +86,8 @@ def test_interrupted_inventory_continues_and_has_the_same_result(tmp_path, fault
     site.numbers[5] = -3
     while not (allocation := site.run_period()):
         period_count += 1
-        assert period_count <= 5 and site.remaining_loads == 0
-        if fault == "torn file":
+        assert period_count <= 6 and site.remaining_loads == 0
+        if fault == "torn file" and period_count > 2:
             (path := site.list_progress_files()[0]).write_bytes(path.read_bytes()[:-7])
         elif fault == "appended rows":
             site.numbers.append(len(site.numbers))
@@ -94,15 +102,59 @@ def test_interrupted_inventory_continues_and_has_the_same_result(tmp_path, fault
 
 def test_rows_that_moved_during_an_interruption_are_hashed_again_without_another_one(tmp_path):
     site = Site(tmp_path)
-    assert site.run_period() is None
+    assert site.run_period() is None and site.run_period() is None
     site.numbers[300:301] = []
     site.numbers[7] = -3
     assert site.run_period() and "skips 1 of 20" in describe_skips(site.worker.split_summary, bytes(16))
 
 
+@pytest.mark.parametrize("is_restarted", [False, True])
+@pytest.mark.parametrize("changed_row", [7, 100, 333])
+def test_row_that_changed_during_the_first_interruption_is_hashed_again(tmp_path, changed_row, is_restarted):
+    site = Site(tmp_path)
+    assert site.run_period() is None
+    site.numbers[changed_row] = -3
+    if is_restarted:
+        site.restart_worker()
+    allocation = site.run_period(float("inf"))
+    assert "skips 1 of 20" in describe_skips(site.worker.split_summary, bytes(16))
+    delete_state(tmp_path)
+    site.restart_worker()
+    site.worker.check_allocation(allocation)
+
+
+@pytest.mark.parametrize("random_row", [0, 1, 31])
+def test_row_keys_do_not_depend_on_the_chunk(tmp_path, random_row):
+    class AugmentedSamples(NumberedSamples):
+        def __getitem__(self, index):
+            inputs, label = super().__getitem__(index)
+            return inputs + torch.rand(()) if index == random_row else inputs, label
+
+    reader = RowReader(AugmentedSamples(range(32)), Site(tmp_path).worker._engine)
+    keys, is_random = sample_keys.compute_row_keys(reader, np.arange(32))
+    assert is_random and keys.tobytes() == b"".join(compute_fingerprints(reader, range(32)).values())
+
+
+def test_proof_and_snapshot_call_load_batch_with_whole_batches(tmp_path):
+    batch_sizes = []
+
+    class Table(NumberedSamples):
+        def load_batch(self, rows):
+            batch_sizes.append(len(rows))
+            return default_collate([self[row] for row in rows.tolist()])
+
+    worker = start_worker(tmp_path, load_dataset=lambda _: Table(range(ROW_COUNT)))
+    worker._engine.training = replace(worker._engine.training, client_chunk_size=100)
+    task = worker._engine.task
+    task.load_validation_dataset = MethodType(Task.load_validation_dataset, task)
+    assert decode_proof(open_epoch(worker, 0)).hashed_count == ROW_COUNT
+    assert batch_sizes.count(1) < ROW_COUNT // 2
+
+
 def test_request_without_progress_is_interrupted_only_once(tmp_path):
     site = Site(tmp_path)
     assert site.run_period(10) is None and not list(tmp_path.glob("sample-orders/*/0-*"))
+    assert site.run_period(10) is None and list(tmp_path.glob("sample-orders/*/*.attempted.*"))
     assert site.run_period(10) is None and list(tmp_path.glob("sample-orders/*/*.validation-*"))
 
 
@@ -145,6 +197,16 @@ def test_chunks_grow_while_they_are_fast_and_cover_each_row_once(monkeypatch):
         clock.now += 2 * (rows[0] > 3000)
     assert np.array_equal(np.concatenate(chunks), np.arange(10_000))
     assert max(map(len, chunks)) == 1024 and len(chunks[-2]) == sample_keys.CHUNK_ROWS
+
+
+@pytest.mark.parametrize("row_duration_s", [0, 1e-4])
+def test_overhead_of_the_first_chunks_does_not_make_a_dataset_slow(monkeypatch, row_duration_s):
+    monkeypatch.setattr(sample_keys, "MAX_FAST_CHUNK_S", 0.02)
+    monkeypatch.setattr(sample_keys, "time", clock := Mock(monotonic=lambda: clock.now, now=0))
+    with pytest.raises(sample_keys.SlowDatasetError) if row_duration_s else contextlib.nullcontext():
+        for rows in sample_keys.iterate_chunks(1_000_000, 40, 1024):
+            clock.now += 0.005 + len(rows) * row_duration_s
+    assert clock.now < 5
 
 
 @pytest.mark.parametrize("seed", range(20))

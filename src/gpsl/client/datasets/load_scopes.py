@@ -4,7 +4,9 @@ Such a request runs in a *scope*. Rules:
 - Within a scope, all passes over a dataset share one `RowFingerprints`.
 - Its file outlives the scope only after an interruption: the end of the hours, or of the process. Only
   the same scope under the same code reads it. Any later request therefore sees the data as it is then.
-- An interrupted scope is interrupted again only once it has added to its fingerprints without discarding any.
+- The first attempt stores only a marker, because a stored hash misses a later change of its row. The second
+  attempt therefore loads every row, and only the third and later ones use stored hashes.
+- An interrupted scope is interrupted again only once it has added to its files without discarding any row.
   So a request that cannot be resumed, and takes longer than one period of the hours, still ends.
 """
 
@@ -34,6 +36,7 @@ class _Scope:
     name: str
     entries: list[_Entry] = dataclasses.field(default_factory=list)
     has_discarded_rows: bool = False
+    is_first_attempt: bool = False
 
 
 class LoadScopes:
@@ -72,17 +75,31 @@ class LoadScopes:
         """`dataset_name` identifies the dataset of `reader` across restarts."""
         if not (scope := self._scope):
             return RowFingerprints(reader)
+        if not scope.entries:
+            scope.is_first_attempt = self._create_attempt_marker(scope)
         entries = [entry for entry in scope.entries if entry.name == dataset_name]
         entry = next((entry for entry in entries if _has_dataset(entry.fingerprints.reader, reader)), None)
         if entry is None:
             file_name = f"{scope.name}.{dataset_name}.{len(entries)}.{self._code_id}"
-            path = self._directory and self._directory / file_name
+            path = self._directory / file_name if self._directory and not scope.is_first_attempt else None
             entry = _Entry(dataset_name, RowFingerprints(reader, path, self._record_progress), -1)
             scope.entries.append(entry)
         if entry.call_count != call_count or entry.fingerprints.reader is not reader:
             entry.fingerprints.reader, entry.call_count = reader, call_count
             scope.has_discarded_rows |= not entry.fingerprints.check_rows()
         return entry.fingerprints
+
+    def _create_attempt_marker(self, scope: _Scope) -> bool:
+        """Return False if an interrupted attempt of `scope` has already created the marker."""
+        if self._directory:
+            path = self._directory / f"{scope.name}.attempted.{self._code_id}"
+            with contextlib.suppress(OSError):
+                if path.exists():
+                    return False
+                path.parent.mkdir(parents=True, exist_ok=True)
+                path.touch()
+                self._record_progress()
+        return True
 
     def _check_hours(self) -> None:
         if (

@@ -86,7 +86,9 @@ def create_proof(
             return _hash_fingerprints(fingerprints, rows, salt, math.inf)
         return _hash_batches(loader, rows[: former.hashed_count], salt, math.inf)
     timeout_s = compute_pass_timeout(loader) if fingerprints else math.inf
-    if fingerprints and fingerprints.missing_count * row_duration_s <= timeout_s:
+    # Fingerprints need one call of `load_batch` for each missing row.
+    fingerprint_timeout_s = 0 if hasattr(loader.dataset, "load_batch") else timeout_s
+    if fingerprints and fingerprints.missing_count * row_duration_s <= fingerprint_timeout_s:
         with contextlib.suppress(SlowDatasetError):
             return _hash_fingerprints(fingerprints, rows, salt, timeout_s)
     return _hash_batches(loader, rows, salt, timeout_s)

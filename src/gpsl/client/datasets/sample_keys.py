@@ -167,8 +167,12 @@ def iterate_chunks(row_count: int, timeout_s: float, max_chunk_rows: int = 0) ->
     start, chunk_rows, row_durations_s = 0, CHUNK_ROWS, list[float]()
     while start < row_count:
         is_checked = len(row_durations_s) % CHUNKS_PER_ESTIMATE == MIN_TIMED_CHUNKS
-        if is_checked and statistics.median(row_durations_s[-CHUNKS_PER_ESTIMATE:]) * row_count > timeout_s:
-            raise SlowDatasetError
+        if is_checked:
+            estimate_s = statistics.median(row_durations_s[-CHUNKS_PER_ESTIMATE:]) * row_count
+            if len(row_durations_s) == MIN_TIMED_CHUNKS and chunk_rows > CHUNK_ROWS:
+                estimate_s *= CHUNK_ROWS / max_chunk_rows  # A lower bound: small chunks are mostly overhead.
+            if estimate_s > timeout_s:
+                raise SlowDatasetError
         started_at = time.monotonic()
         yield np.arange(start, min(start := start + chunk_rows, row_count))
         duration_s = time.monotonic() - started_at
@@ -181,11 +185,9 @@ def _compute_batch_keys(reader: RowReader, rows: Array) -> tuple[Array | None, b
     """Return no keys if the rows must be loaded one by one."""
     started_at = time.monotonic()
     try:
-        reader.load_rows(rows[:1], "key")
-        states = reader.encode_random_states()
         with reader.prefetch_rows(rows):
             batch = reader.load_rows(rows, "key")
-        if len(rows) == 1 or states != reader.encode_random_states():
+        if len(rows) == 1 or reader.has_drawn("key"):
             return None, hash_values(batch[0]) != hash_values(reader.load_rows(rows, "other key")[0])
         if not isinstance(batch[0], torch.Tensor) or hasattr(reader.dataset, "load_batch"):
             return None, False

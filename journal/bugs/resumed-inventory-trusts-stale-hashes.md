@@ -1,0 +1,13 @@
+# A resumed inventory used the hashes of replaced rows
+
+Cases: `resumed_inventory_validates_trained_samples` and `resumed_inventory_drops_client_after_state_loss`. Found by an independent test of the resumable inventory. No release has this bug. A row changed while the client was stopped during its inventory. The client then validated on trained samples, or failed its order proof after a state loss.
+
+**Cause.** Stored hashes were accepted after a comparison of 25 rows.
+
+**Fix, in part.** The first attempt of a request stores only a marker, so the attempt after one interruption loads every row.
+
+**Still open.** A row that changes during the second or a later interruption keeps its old hash for that inventory: `twice_interrupted_inventory_validates_trained_samples` in tests/known_issues. Hashing all rows again would bring back the run that never starts.
+
+**Cost.** The loads of the first attempt are repeated, so a client with short shifts needs one more. The time was not measured.
+
+**Test.** tests/client/test_interrupted_inventory.py.
