@@ -41,11 +41,11 @@ def test_command_has_one_seed_and_keeps_its_process_name(tmp_path, command):
         f"atexit.register(lambda: {PRINT_HASH})\nmain()\n"
     )
     script.chmod(0o755)
-    lines = {
+    lines = [
         subprocess.check_output(
             [script, *command.split(), "--help"], env=os.environ | {"PYTHONHASHSEED": seed}, text=True
         ).splitlines()[-1]
-        for seed in ("random", "0")
-    }
-    (line,) = lines
-    assert line.startswith("hash") and line.endswith(script.name)
+        for seed in ("random", "0", "7")
+    ]
+    assert lines[0] == lines[1] != lines[2]
+    assert all(line.startswith("hash") and line.endswith(script.name) for line in lines)

@@ -6,6 +6,8 @@ Cases: `repeated_model_setup_refuses_task`, `unread_config_key_refuses_task`. Fo
 
 **Fix.** A replaced object without parameters is equal if its attributes are. A dict that is only passed on, and whose keys the code names, is compared in those keys.
 
-**Cost.** A helper that both names a key and iterates over the dict can miss a change.
+**Failed attempt.** That alone missed the other entries if a helper names one key and forwards `**options` (`helper_hides_changed_dict_entry`). Such a helper now makes every dict count in full.
+
+**Cost.** A change is still missed if one helper names a key, and another reads the rest.
 
 **Test.** tests/model/test_read_values.py.

@@ -9,3 +9,5 @@ Cases: `added_row_shifts_task_targets`, `removed_row_fails_repeated_load`. Found
 **Cost.** Such corrections wait for the next epoch. A table that only native code opens, as with polars, is not noticed.
 
 **Tests.** tests/client/test_repeated_load.py.
+
+**A third form.** After a rejected load, the Task kept the validation side of the rejected split (`rejected_reload_replaces_validation_set`). The client now repeats the load with the accepted labels, and the epoch takes no further corrections.

@@ -1,9 +1,11 @@
 """A repeated load for corrected labels keeps a Task's own table aligned, and survives a removed row."""
 
 import pytest
+from torch.utils.data import Subset
 
 from gpsl.data import labels_file
 from tests.cli.image_task import load_images, replace_labels, write_clinic
+from tests.client.test_sample_identity import open_epoch
 from tests.client.test_worker import start_worker
 
 
@@ -44,3 +46,25 @@ def test_load_that_reads_every_sample_survives_a_removed_row(tmp_path, monkeypat
     replace_labels(tmp_path, rows[1:])
     labels_file.allow_label_updates()
     assert len(repeat_load()) == len(rows) - 1
+
+
+def test_rejected_correction_leaves_the_task_with_its_former_split(tmp_path, monkeypatch):
+    def load_dataset(_):
+        dataset = load_images(tmp_path, "labels.csv")
+        order = dataset.labels[:, 0].argsort(stable=True).tolist()
+        validation_rows.append(order[:4])
+        return Subset(dataset, order[4:])
+
+    monkeypatch.setattr(labels_file, "MIN_UPDATE_INTERVAL_S", 0.0)
+    rows, validation_rows = write_clinic(tmp_path, 12, 6, seed=0), []
+    open_epoch(worker := start_worker(tmp_path, load_dataset=load_dataset), 0)
+    replace_labels(tmp_path, [[name, 1 - first, second] for name, first, second in rows])
+    worker._epochs.update_labels()
+    assert validation_rows[0] == validation_rows[-1] != validation_rows[-2]
+
+
+def test_version_of_a_sample_changes_with_its_label(tmp_path):
+    rows = write_clinic(tmp_path, 12, 6, seed=0)
+    versions = [load_images(tmp_path, "labels.csv").get_sample_versions([0]) for _ in range(2)]
+    replace_labels(tmp_path, [[name, 1 - first, second] for name, first, second in rows])
+    assert versions[0] == versions[1] != load_images(tmp_path, "labels.csv").get_sample_versions([0])

@@ -12,6 +12,7 @@ from gpsl.client.datasets.dataset_source import DatasetSource
 from gpsl.client.datasets.sample_keys import list_group_keys
 from gpsl.client.validation import split_listing
 from gpsl.data import dicom_patients
+from gpsl.data.patients import ImagePatients, PatientColumn
 from gpsl.errors import ConfigurationError, TaskError
 from gpsl.model.split_rules import select_split_rules
 from gpsl.model.task import find_sample_ids
@@ -243,3 +244,10 @@ def test_exact_id_with_an_exponent_equals_its_integer(tmp_path):
     assert load_images(tmp_path, rows).sample_groups == ["125000000"] * 2
     with select_split_rules(is_former=True):
         assert load_images(tmp_path, rows).sample_groups == ["1.25e+08", "125000000"]
+
+
+def test_placeholder_of_the_headers_is_recognized_among_all_rows(tmp_path, monkeypatch):
+    monkeypatch.setattr("gpsl.data.patients.read_dicom_patients", lambda _, paths: ["hosp01"] * len(paths))
+    cells = [None, *(f"p{row}" for row in range(99))]
+    column = PatientColumn(tmp_path, [], "patient_id", False, list(range(100)))
+    assert ImagePatients(tmp_path, list(map(str, range(100))), cells, column).list_groups() == cells

@@ -52,7 +52,6 @@ def apply_all_options(inputs, options):
     return inputs * options["gain"] * sum(options.values())
 
 
-@pytest.mark.xfail(strict=True, reason="a helper that names one key hides that it reads the others")
 def test_entry_that_a_helper_reads_without_its_key_is_reported():
     values = ReadValues(build_task({}), {"": (stem := ForwardingStem())}, None)
     stem.options["factor"] = 2.0

@@ -111,6 +111,7 @@ class LabelsFile:
         self._path, self._read_table, self._table = path, read_table, table
         self.correction_count = 0
         """The number of later tables that have corrected a label."""
+        self._accepted_labels, self._takes_corrections = table.labels, True
         self.has_task_table = False
         """Whether the load has also opened a table itself, such as this file."""
         self._removed_paths: set[str] = set()
@@ -130,6 +131,13 @@ class LabelsFile:
     @property
     def has_removed_rows(self) -> bool:
         return bool(self._removed_paths)
+
+    def end_correction(self, is_accepted: bool) -> None:
+        """After a rejected load, every repetition gets the labels of the last accepted one."""
+        if is_accepted:
+            self._accepted_labels = self._table.labels
+        else:
+            self._table, self._takes_corrections = self._table._replace(labels=self._accepted_labels), False
 
     def has_new_version(self) -> bool:
         return self._is_replaced(self._first_version)
@@ -206,7 +214,7 @@ class LabelsFile:
         row_by_path = {path: row for row, path in enumerate(table.paths)}
         rows = torch.tensor([row_by_path.get(path, -1) for path in self._table.paths], dtype=torch.int64)
         is_listed, labels = rows >= 0, self._table.labels.clone()
-        if not self._would_shift_rows(table):
+        if self._takes_corrections and not self._would_shift_rows(table):
             labels[is_listed] = table.labels[rows[is_listed]]
         removed_paths = self._path_set - row_by_path.keys()
         corrected_count = int((labels != self._table.labels).any(1).sum())

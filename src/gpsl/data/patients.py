@@ -86,7 +86,10 @@ class ImagePatients:
         patient_by_path = dict(zip(self._paths, cells, strict=True))
         paths = [path for path, patient in patient_by_path.items() if patient is None]
         if any(dicom_values := read_dicom_patients(self._directory, paths)):
-            dicom_patients = _remove_placeholders(dicom_values)
+            # A placeholder is recognized by its share of all rows.
+            other_paths = [path for path, patient in patient_by_path.items() if patient is not None]
+            other_values = read_dicom_patients(self._directory, other_paths)
+            dicom_patients = _remove_placeholders([*dicom_values, *other_values])[: len(paths)]
             patient_by_path.update(zip(paths, dicom_patients, strict=True))
             if count := dicom_patients.count(None):
                 logger.warning(

@@ -199,7 +199,10 @@ class OpenEpochs:
         self.source.set_last_loaded(data.epoch)
         with _convert_load_errors():
             self._set_dataset(candidate, data.repeat_load())
-        if _has_all_samples(candidate, data):
+        is_accepted = _has_all_samples(candidate, data)
+        for file in data.labels_files:
+            file.end_correction(is_accepted)
+        if is_accepted:
             candidate.record_fingerprints()
             candidate.content_probes, candidate.call_count = b"", self.source.call_count
             candidate.needs_load, candidate.found_samples = False, None
@@ -211,6 +214,9 @@ class OpenEpochs:
                 "load_dataset selects other samples from the corrected labels, so epoch %d keeps its labels",
                 data.epoch,
             )
+            self.select_epoch(
+                data, repeats_load=True
+            )  # The Task may have stored the other side of its split.
         data.correction_count = sum(file.correction_count for file in data.labels_files)
 
     def set_training_epoch(self, epoch: int) -> None:

@@ -12,6 +12,8 @@ from gpsl.model.checks.hidden_state import parse_functions
 
 ANY_NAME = "*"
 """Stands for the computed name in `getattr(self, name)`."""
+ANY_KEY = "**"
+"""The key of a function that names a key of a parameter, and may also read its other entries."""
 _METADATA_NAMES = ("shape", "ndim", "dtype", "device", "size", "dim", "numel")
 _APPEND_NAMES = ("append", "appendleft", "extend")
 
@@ -64,6 +66,8 @@ def _list_name_uses(code: types.CodeType, file_name: str) -> dict[Name, int]:
             if name := scanner.get_name(node):
                 uses[name] |= scanner.classify_use(node)
                 source_names.add(name[1])
+        if scanner.reads_unnamed_keys():
+            uses["key", ANY_KEY] = Use.CONTENT
     for missing_name in bytecode_uses.keys() - source_names:
         uses["attribute", missing_name] = uses["variable", missing_name] = bytecode_uses[missing_name]
     return dict(uses)
@@ -112,6 +116,15 @@ class _Scanner:
             ):
                 return "key", key
         return None
+
+    def reads_unnamed_keys(self) -> bool:
+        uses = defaultdict[str, int](int)
+        for node, parent in self.parents.items():
+            if isinstance(node, ast.Name) and isinstance(node.ctx, ast.Load) and not self.get_name(node):
+                name = self.get_name(self.parents[parent] if isinstance(parent, ast.Attribute) else parent)
+                is_key = name is not None and name[0] == "key"
+                uses[node.id] |= Use.MEMBER if is_key else self.classify_use(node) & Use.ANY_ITEM
+        return Use.MEMBER | Use.ANY_ITEM in uses.values()
 
     def classify_use(self, node: ast.AST) -> int:
         parent = self.parents[node]

@@ -29,7 +29,7 @@ from gpsl.model.checks.code_search import (
     list_used_names,
 )
 from gpsl.model.checks.hidden_state import is_procedure
-from gpsl.model.checks.name_uses import Use
+from gpsl.model.checks.name_uses import ANY_KEY, Use
 from gpsl.model.object_kinds import MAX_SEARCHED_ITEMS, is_helper_class, is_process_local, list_slot_names
 from gpsl.protocol.checksum import compute_checksum, split_bytes
 
@@ -184,6 +184,7 @@ class ReadValues:
         """A dict whose keys the code names, and which it otherwise only passes on, is a configuration."""
         return not use & Use.CONTENT or (
             not use & Use.ANY_ITEM
+            and ANY_KEY not in self._key_uses(type(value))
             and any(dict.__contains__(value, key) for key in self._key_uses(type(value)))
         )
 
@@ -203,7 +204,11 @@ class ReadValues:
         if first is second:
             return True
         kind: Any = type(first)
-        if kind is not type(second) or depth > _MAX_DEPTH or isinstance(first, nn.Parameter | type):
+        if (
+            kind is not type(second)
+            or depth > _MAX_DEPTH
+            or isinstance(first, nn.Parameter | type | functools.partial)
+        ):
             return False
         if isinstance(first, _ARRAY_TYPES):
             return self._compute_array_fingerprint(first) == self._compute_array_fingerprint(second)
