@@ -51,4 +51,4 @@ Three runs of each commit, alternating with e987dbab. The exact steps are those 
 | The same with 900 clients and 3 replicas | 22.3 (22.2 to 23.1) | 21.9 (20.9 to 22.7) |
 
 Of the exact steps, only the single replica's ranges do not overlap. `workloads/availability.toml` was not measured.
-A dataset without ids is loaded 4.2 times an epoch instead of 2.2, until its two passes reach their time limit: 62 s instead of 35 for three epochs of 960 samples at 4 ms, in one run each on a busy machine.
+Before its inventory became one pass, a dataset without ids was loaded 4.2 times an epoch instead of 2.2, until its two passes reach their time limit: 62 s instead of 35 for three epochs of 960 samples at 4 ms, in one run each on a busy machine.
