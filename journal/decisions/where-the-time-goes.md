@@ -50,5 +50,16 @@ Three runs of each commit, alternating with e987dbab. The exact steps are those 
 | The same with a single replica, which now syncs twice | 49.6 (46.2 to 50.9) | 41.2 (40.9 to 43.5) |
 | The same with 900 clients and 3 replicas | 22.3 (22.2 to 23.1) | 21.9 (20.9 to 22.7) |
 
-Of the exact steps, only the single replica's ranges do not overlap. `workloads/availability.toml` was not measured.
+Of the exact steps, only the single replica's ranges do not overlap.
+
+At ad27c1d2, in three more alternating runs:
+
+| | e987dbab | With the fixes |
+| --- | --- | --- |
+| `workloads/availability.toml` | 47.7, 48.9, 46.9 s | 51.3, 50.3, 67.4 s |
+| Exact steps a second, 16 clients | 39.4, 42.1, 40.9 | 40.7, 35.2, 21.9 |
+| CPU time of both, with the audits | 1,042, 1,001, 949 s | 1,147, 1,162, 1,362 s |
+
+In the last run with the fixes, the host withheld the cores for 1,064 s in all, against 2 to 14 s in the others. The other two cost about 6% of the time and 15% of the CPU time. That was not traced to a fix.
+
 Before its inventory became one pass, a dataset without ids was loaded 4.2 times an epoch instead of 2.2, until its two passes reach their time limit: 62 s instead of 35 for three epochs of 960 samples at 4 ms, in one run each on a busy machine.

@@ -31,7 +31,7 @@ def test_task_that_reads_the_table_itself_gets_matching_rows(tmp_path, monkeypat
         tmp_path, [[name, 1 - first, second] for name, first, second in rows[not has_other_rows :]]
     )
     labels_file.allow_label_updates()
-    assert labels_file.count_corrections(source.labels_files) == (not has_other_rows)
+    assert labels_file.count_corrections(source.labels_files) == 0
     assert len(dataset := repeat_load()) == dataset.own_row_count
 
 
@@ -68,3 +68,19 @@ def test_version_of_a_sample_changes_with_its_label(tmp_path):
     versions = [load_images(tmp_path, "labels.csv").get_sample_versions([0]) for _ in range(2)]
     replace_labels(tmp_path, [[name, 1 - first, second] for name, first, second in rows])
     assert versions[0] == versions[1] != load_images(tmp_path, "labels.csv").get_sample_versions([0])
+
+
+@pytest.mark.parametrize("is_wrapped", [False, True])
+def test_task_that_wraps_the_images_gets_corrections_only_for_the_same_rows(
+    tmp_path, monkeypatch, is_wrapped
+):
+    def load_dataset(_):
+        dataset = load_images(tmp_path, "labels.csv")
+        return (type("Pairs", (Subset,), {}) if is_wrapped else Subset)(dataset, range(len(dataset)))
+
+    rows = write_clinic(tmp_path, 12, 6, seed=0)
+    replace_labels(tmp_path, rows[1:])
+    source, _ = open_source(tmp_path, monkeypatch, load_dataset)
+    replace_labels(tmp_path, [[name, 1 - first, second] for name, first, second in rows])
+    labels_file.allow_label_updates()
+    assert labels_file.count_corrections(source.labels_files) == (not is_wrapped)

@@ -4,8 +4,8 @@ Rules:
 - A dataset's labels never change, because only the Task knows how it maps or filters them. A correction
   increases `correction_count`, and the client then repeats the Task's load within `track_labels_files`.
 - A repeated load gets the rows of the first one with their current labels, so it splits them as before.
-- If the load has read a table itself, that would no longer match those rows. So once the file has other
-  rows, such a load gets no corrections, and a repetition reads the present file.
+- That is unsafe if the load has read a table or a sample itself, or if the file has other rows and the Task
+  wraps the dataset. Such a load gets no corrections, and a repetition reads the present file.
 - A row is removed only if a complete file lacks it. Its image is then unreadable in every dataset.
 - A missing or invalid file changes nothing. Neither does one that this process has written, because a Task
   may write several tables to one path.
@@ -113,7 +113,9 @@ class LabelsFile:
         """The number of later tables that have corrected a label."""
         self._accepted_labels, self._takes_corrections = table.labels, True
         self.has_task_table = False
-        """Whether the load has also opened a table itself, such as this file."""
+        """Whether the load has also opened a table itself, such as this file, or has read a sample."""
+        self.needs_same_rows = False
+        """Whether the Task's own class supplies the samples, and may pair them with other files by row."""
         self._removed_paths: set[str] = set()
         self._removed_suffixes: set[str] = set()
         self._first_version = self._read_version = self._applied_version = version
@@ -128,10 +130,6 @@ class LabelsFile:
         """Return the first table's rows with their current labels. The Task may modify the result."""
         return self._table._replace(paths=list(self._table.paths), labels=self._table.labels.clone())
 
-    @property
-    def has_removed_rows(self) -> bool:
-        return bool(self._removed_paths)
-
     def end_correction(self, is_accepted: bool) -> None:
         """After a rejected load, every repetition gets the labels of the last accepted one."""
         if is_accepted:
@@ -144,6 +142,7 @@ class LabelsFile:
 
     def is_removed(self, path: str) -> bool:
         """The Task may have added leading directories to `path`, or removed some."""
+        self.has_task_table |= _TRACKED_FILES.get() is not None
         self.update_table()
         if not self._removed_paths or path in self._path_set:
             return path in self._removed_paths
@@ -188,7 +187,10 @@ class LabelsFile:
         return set(self._table.paths)
 
     def _would_shift_rows(self, table: LabelTable) -> bool:
-        return self.has_task_table and table.paths != self._table.paths
+        has_other_rows = table.paths != self._table.paths
+        if self.has_task_table:
+            return has_other_rows or not torch.equal(table.labels, self._table.labels)
+        return self.needs_same_rows and has_other_rows
 
     def _is_rewritten_by_task(self) -> bool:
         return TASK_MODULES.get_write_count(self._path) != self._write_count

@@ -8,7 +8,7 @@ import time
 from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 
-from torch.utils.data import Dataset
+from torch.utils.data import ConcatDataset, Dataset, Subset
 
 from gpsl.client.datasets.load_scopes import LoadScopes
 from gpsl.client.datasets.row_fingerprints import RowFingerprints
@@ -91,6 +91,8 @@ class DatasetSource:
         if seed_epoch and is_random and validation is not None and self._is_validation_changed(validation):
             self.is_split_random = True
             dataset, _ = self.call_load_dataset(epoch, 0)
+        for file in self.labels_files:
+            file.needs_same_rows = not _has_only_library_classes(dataset)
         return dataset
 
     def has_random_order(self, epoch: int) -> bool:
@@ -114,12 +116,7 @@ class DatasetSource:
         return functools.partial(self._repeat_load, epoch, self._get_seed_epoch(epoch), self.labels_files)
 
     def _repeat_load(self, epoch: int, seed_epoch: int, former_files: Sequence[LabelsFile]) -> Dataset[Any]:
-        try:
-            dataset, _ = self.call_load_dataset(epoch, seed_epoch, former_files)
-        except Exception:  # A load that reads its samples fails at a removed row.
-            if not any(file.has_removed_rows for file in former_files):
-                raise
-            dataset, _ = self.call_load_dataset(epoch, seed_epoch)
+        dataset, _ = self.call_load_dataset(epoch, seed_epoch, former_files)
         self._try_load_validation_dataset()
         return dataset
 
@@ -226,3 +223,11 @@ class DatasetSource:
 
     def _encode_states(self) -> bytes:
         return encode_generator_states() + self.engine.task_generators.encode_states()
+
+
+def _has_only_library_classes(dataset: Any) -> bool:
+    if type(dataset) is Subset:
+        return _has_only_library_classes(dataset.dataset)
+    if type(dataset) is ConcatDataset:
+        return all(map(_has_only_library_classes, dataset.datasets))
+    return type(dataset).__module__.startswith("gpsl.data.")
