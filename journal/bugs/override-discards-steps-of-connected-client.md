@@ -8,7 +8,7 @@
 It names the steps and the client. `--accept-loss` must repeat exactly that loss, and the replica logs it with the operator's name.
 Entries whose commit a follower has not learned count as present if their chain hash is the client's. Otherwise the commonest override, after a leader's death under load, would report a false loss.
 
-**Not done.** The accepted loss is in the replica's event log, and not in the ledger. Clients of 0.5.0 and offline ones report nothing. The check is the command's, at one moment: the replica does not repeat it before it votes.
+**Not done.** Clients of 0.5.0 and offline ones report nothing. The check is the command's, at one moment: the replica does not repeat it before it votes.
 
 **Tests.** `tests/deployment/test_recovery_override.py`.
 

@@ -156,3 +156,7 @@ def test_an_override_discards_proven_steps_only_after_their_confirmation(tmp_pat
             assert f"accepts the loss of {description}" in deployment.read_log(replica_id)
         deployment.wait_for_leader()
         assert deployment.get_status()["run"]["committed_steps"] == 5
+        (record,) = wait_until(lambda: deployment.get_status()["recovery_losses"])
+        assert record.endswith(f"accepted the loss of {description}")
+        for command in ("status", "audit"):
+            assert record in deployment.run_operator(command, exit_code=None).stdout

@@ -130,6 +130,8 @@ class AuditResult(msgspec.Struct, frozen=True):
     """The abandoned run that this one replaces."""
     absences: list[AbsenceStatistics] = []
     format_version: int = RESULT_FORMAT_VERSION
+    recovery_losses: list[str] = []
+    """The losses of commits, of any run, that operators have accepted with an override of recovery."""
 
     @property
     def progress(self) -> str:

@@ -51,7 +51,7 @@ def audit_entries(
     findings = Findings()
     ledger_run_ids: set[str] = set()
     log = extract_run(entries, run_id, findings, ledger_run_ids if earlier_chain_sizes else None)
-    history = replay_run(log, findings)
+    history, recovery_losses = replay_run(log, findings), log.recovery_losses
     del log  # This deletes its temporary file.
     if history.settings.is_evaluation:
         findings.add_note("P1", "the run is an evaluation, which has no steps; its metrics are not audited")
@@ -151,6 +151,7 @@ def audit_entries(
         deferred_steps=deferred_steps,
         abandonment=history.abandonment,
         predecessor=history.predecessor.run if history.predecessor else None,
+        recovery_losses=recovery_losses,
     )
     return result, history
 
@@ -164,6 +165,7 @@ def format_audit(result: AuditResult) -> str:
         details = [detail for detail in verdict.details if detail not in printed_details][:_PRINTED_DETAILS]
         printed_details.update(details)
         lines += [f"       - {detail}" for detail in details]
+    lines += [f"  {loss}" for loss in result.recovery_losses]
     if result.predecessor:
         lines.append(f"  before this run, {result.predecessor}")
     lines += [f"  after step {record.step:,}: {record.build}" for record in result.builds[:_PRINTED_DROPS]]

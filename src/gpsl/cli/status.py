@@ -63,6 +63,7 @@ def build_status_document(
         ],
         "leader_id": newest.replica_id if newest and newest.role == "leader" else None,
         "registered_clients": newest and newest.registered_clients,
+        "recovery_losses": newest.recovery_losses if newest else (),
         "run": newest and newest.run,
         "leader": newest and newest.leader,
     }
@@ -100,6 +101,7 @@ def format_status(
     yield f"Clients: {newest.registered_clients:,} in the roster{sessions}"
     if newest.leader and (releases := newest.leader.client_releases):
         yield "Client releases: " + ", ".join(f"{name} ({releases[name]:,})" for name in sorted(releases))
+    yield from (f"On record: {loss}." for loss in newest.recovery_losses)
     if newest.run is None:
         yield "Run: none"
         return

@@ -80,6 +80,7 @@ class ClusterState(msgspec.Struct):
     withdrawn_results: dict[bytes, int] = {}
     """The per-sample results that the leader must delete, by digest, and their client that has forbidden row
     storage. `RecordPolicy` cannot release them, because its entries before format 7 did not."""
+    recovery_losses: list[commands.RecordRecoveryLoss] = []
 
     def apply_command(self, command: commands.Command, payload: bytes) -> Effects:
         if isinstance(command, commands.RequestedCommand) and command.request_id:
@@ -96,6 +97,8 @@ class ClusterState(msgspec.Struct):
                 if self.allows_row_storage(command.client) and not command.policy.allows_row_storage:
                     self._withdraw_sample_results(command.client)
                 self.clients[command.client].policy = command.policy
+            case commands.RecordRecoveryLoss():
+                self.recovery_losses.append(command)
             case commands.DeleteSampleResults():
                 return Effects(tuple(self._delete_sample_results()))
             case commands.RestoreRevocations():

@@ -194,6 +194,8 @@ class ReplicaStatus(Message, tag="ReplicaStatus"):
     is_loading_task: bool = False
     """Whether the trainer is loading the Task. Until that has succeeded or failed, `build` is incomplete."""
     queued_run_ids: tuple[str, ...] = ()
+    recovery_losses: tuple[str, ...] = ()
+    """Each loss that an operator has accepted with an override of recovery."""
 
 
 class ClientStatus(msgspec.Struct):

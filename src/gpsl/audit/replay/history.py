@@ -58,6 +58,8 @@ class RunLog:
     entries: SpillList[Entry]
     """The ledger entries while the run was current, and those that applied to it while it was suspended."""
     successor: StartRun | commands.ReopenRun | None = None
+    recovery_losses: list[str] = dataclasses.field(default_factory=list)
+    """Those in the ledger, at least up to the end of this run."""
 
     def iterate_commands(self) -> Iterator[LoggedCommand]:
         for entry in self.entries:
@@ -189,6 +191,7 @@ def extract_run(
     valid_clients: set[int] = set()
     run: RunLog | None = None
     previous = Entry(0, 0, b"")
+    recovery_losses: list[str] = []
     for entry in entries:
         if entry.index != previous.index + 1 or entry.term < previous.term:
             findings.add_violation(
@@ -207,6 +210,8 @@ def extract_run(
                 valid_clients.discard(command.client)
                 if training_run and training_run is not run:  # It may be reopened.
                     training_run.entries.append_item(entry, len(entry.payload))
+            case commands.RecordRecoveryLoss():
+                recovery_losses.append(str(command))
             case commands.RestoreRevocations():
                 valid_clients.difference_update(command.revoked_clients)
                 valid_clients.update(client for client, _ in command.readmissions)
@@ -220,7 +225,9 @@ def extract_run(
                 if run:
                     run.client_names, run.successor = list(client_indices), command
                 if isinstance(command, StartRun):
-                    run = RunLog(command, [], set(valid_clients), SpillList(list[Entry]))
+                    run = RunLog(
+                        command, [], set(valid_clients), SpillList(list[Entry]), None, recovery_losses
+                    )
                     training_run = training_run if command.settings.is_evaluation else run
                     if run_id and (command.settings.name == run_id or _has_prefix(run, run_id)):
                         matches.append(run)

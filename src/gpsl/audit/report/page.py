@@ -64,6 +64,7 @@ def _create_header(result: AuditResult, history: History) -> Element:
     if package_id := compute_package_id(history.settings):
         facts.append(f"package {package_id}")
     facts.append("exact training" if history.is_exact else "approximate training")
+    facts += result.recovery_losses
     if predecessor := history.predecessor:
         facts.append(f"before it, {predecessor.run}")
         if predecessor.learning_rate_factor != 1:

@@ -74,6 +74,7 @@ from gpsl.ledger.commands.membership import (
     RecordPresence,
     RecordTimers,
 )
+from gpsl.ledger.commands.recovery import RecordRecoveryLoss
 from gpsl.ledger.commands.roster import (
     DeclaredPolicy,
     RecordExpiry,
@@ -146,6 +147,7 @@ __all__ = [
     "RecordPolicy",
     "RecordPresence",
     "RecordRecount",
+    "RecordRecoveryLoss",
     "RecordRequest",
     "RecordTimers",
     "RecordValidationUploads",

@@ -44,6 +44,7 @@ from gpsl.ledger.commands.membership import (
     RecordPresence,
     RecordTimers,
 )
+from gpsl.ledger.commands.recovery import RecordRecoveryLoss
 from gpsl.ledger.commands.roster import (
     RecordExpiry,
     RecordPolicy,
@@ -68,6 +69,7 @@ Command = (
     | RegisterClients
     | RecordExpiry
     | RecordPolicy
+    | RecordRecoveryLoss
     | RestoreRevocations
     | RevokeCertificates
     | RevokeClient

@@ -116,7 +116,8 @@ class Coordinator:
             case consensus.LeadershipConfirmed():
                 self.operator_requests.reads.release_reads(output.read_id)
             case consensus.FromPeer():
-                self._reachability.handle_peer_payload(output.peer_id, output.payload)
+                add_loss = self.operator_requests.recovery_losses.add_loss
+                self._reachability.handle_peer_payload(output.peer_id, output.payload, add_loss)
 
     def handle_trainer_reply(self, reply: trainer.TrainerReply) -> None:
         self.health.handle_trainer_reply(reply)
@@ -193,6 +194,9 @@ class Coordinator:
         self.leadership.handle_tick()
         self.task.handle_tick()
         self._run_queue.handle_tick()
+        self.operator_requests.recovery_losses.submit_losses(
+            self.leadership.proposer, self.consensus_status.leader_id
+        )
         self._report_health()
         if self.health.is_consensus_suspected:
             self.operator_requests.reads.release_reads()
@@ -311,6 +315,7 @@ class Coordinator:
             self.task.awaits_final_evaluation(state.run),
             not (self.task.is_ready or self.task.prepare_error),
             tuple(start.run_id.hex() for start in state.queued_runs),
+            tuple(map(str, state.recovery_losses)),
         )
 
     def _handle_session_event(self, gateway: int, event: local.SessionEvent) -> None:

@@ -1,5 +1,6 @@
 """The messages between the coordinators of two replicas, which the consensus processes relay."""
 
+from gpsl.ledger.commands import RecordRecoveryLoss
 from gpsl.transport.framing import Message
 
 
@@ -19,4 +20,10 @@ class ProbeReport(Message):
     """The clients for which this replica gave up its leadership, and that it has not heard from since."""
 
 
-ReplicaMessage = ProbeRequest | ProbeReport
+class RecoveryLossReport(Message):
+    """From an overridden replica to the leader, which proposes `loss`."""
+
+    loss: RecordRecoveryLoss
+
+
+ReplicaMessage = ProbeRequest | ProbeReport | RecoveryLossReport

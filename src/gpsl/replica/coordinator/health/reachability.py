@@ -14,16 +14,22 @@ Rules:
 
 import logging
 from collections import Counter
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 
 import msgspec
 
 from gpsl.consensus.interface import SendToPeer, TransferLeadership
+from gpsl.ledger.commands import RecordRecoveryLoss
 from gpsl.ledger.state import ClusterState
 from gpsl.protocol.client_messages import get_heartbeat_interval_s
 from gpsl.replica.coordinator.environment import Environment, broadcast_command
 from gpsl.replica.messages.gateway_messages import ObserveClients
-from gpsl.replica.messages.replica_messages import ProbeReport, ProbeRequest, ReplicaMessage
+from gpsl.replica.messages.replica_messages import (
+    ProbeReport,
+    ProbeRequest,
+    RecoveryLossReport,
+    ReplicaMessage,
+)
 from gpsl.settings import RunSettings
 from gpsl.transport.framing import FrameError, decode_message
 
@@ -75,13 +81,17 @@ class ReachabilityMonitor:
         self._pending_gateways.clear()
         self._evidence.clear()
 
-    def handle_peer_payload(self, peer_id: int, payload: bytes) -> None:
+    def handle_peer_payload(
+        self, peer_id: int, payload: bytes, on_loss: Callable[[RecordRecoveryLoss], None] = lambda _: None
+    ) -> None:
         try:
             message, now = decode_message(_decoder, payload), self._environment.get_time()
         except FrameError as error:
             logger.warning("ignoring a message from replica %d: %s", peer_id, error)
             return
-        if isinstance(message, ProbeRequest):
+        if isinstance(message, RecoveryLossReport):
+            on_loss(message.loss)
+        elif isinstance(message, ProbeRequest):
             message.reconnecting_clients += self._request.reconnecting_clients
             self._request, self._request_expires_at = message, now + MESSAGE_LIFETIME_S
         else:

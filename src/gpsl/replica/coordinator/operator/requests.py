@@ -11,6 +11,7 @@ from gpsl.consensus import interface as consensus
 from gpsl.consensus.log_segments import CorruptLogError
 from gpsl.consensus.replica_set import ReplicaSet
 from gpsl.errors import GpslError
+from gpsl.ledger.commands import RecordRecoveryLoss
 from gpsl.ledger.run_state import RunState
 from gpsl.ledger.state import ClusterState
 from gpsl.protocol import operator_messages as api
@@ -26,6 +27,7 @@ from gpsl.replica.coordinator.operator.operations import (
     propose_change,
 )
 from gpsl.replica.coordinator.operator.read_barrier import ReadBarrier
+from gpsl.replica.coordinator.operator.recovery_losses import RecoveryLossRecorder
 from gpsl.replica.coordinator.operator.run_requests import is_repeated, starts_run_at_once
 from gpsl.replica.coordinator.operator.task_changes import check_task_files
 from gpsl.replica.coordinator.proposer import Proposer
@@ -59,6 +61,7 @@ class OperatorRequests:
         self, replica: Replica, environment: Environment, leadership: Leadership, task: TaskPreparation
     ) -> None:
         self.reads = ReadBarrier(environment)
+        self.recovery_losses = RecoveryLossRecorder(replica.state, environment)
         self.client_heads: dict[str, tuple[ChainHead, ...]] = {}
         self._start_time = environment.get_time()
         self._replica = replica
@@ -119,6 +122,8 @@ class OperatorRequests:
                     raise GpslError(f"replica {self._replica.replica_id} is not recovering")
                 loss = request.accepted_loss and f", and accepts the loss of {request.accepted_loss}"
                 event_logger.warning("operator %r overrides recovery%s", operator, loss)
+                if request.accepted_loss:
+                    self.recovery_losses.add_loss(RecordRecoveryLoss(operator, request.accepted_loss))
                 self._environment.send_to_consensus(consensus.OverrideRecovery())
                 self._reply(requester, api.Done())
             elif isinstance(request, api.ReadCommitEvidence):

@@ -255,6 +255,8 @@ def describe_command(
             yield from _describe_opening(state, epoch.index, epoch.allocations, missing_count)
         case commands.StartRun() if command.predecessor:
             yield f"{command.predecessor.run}; run {command.run_id.hex()} starts without a trial"
+        case commands.RecordRecoveryLoss():
+            yield str(command)
         case commands.QueueRun():
             yield f"run {command.start.run_id.hex()} is queued"
         case commands.ReopenRun():
