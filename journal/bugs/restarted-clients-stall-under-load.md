@@ -30,4 +30,4 @@ No sample order took more than about 1.3 s, and no client was refused as a secon
 The other job needed 0.3 to 11.1 s for its 4 GiB, which is still too fast to explain the gaps. The kernel counted no direct compaction. The job of 20 GB was not repeated, because the machine was shared.
 No test shows the stall.
 
-Not examined: the gaps are also near the 90 s of a [known defect](../../README.md#known-issues), in which a client's connections silently lose its uploads.
+Not examined: the gaps are also near the 90 s of a [former defect](dead-upload-holds-commit.md), in which a client's connections silently lost its uploads.

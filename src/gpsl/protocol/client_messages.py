@@ -399,6 +399,8 @@ class Probe(Message, tag="Probe"):
 
     unreachable_replica: int | None = None
     """The client replaces its connection to this replica, or its attempt to connect."""
+    received_bytes: int | None = None
+    """What the sender has received on this connection. It stays constant if the client's answers are lost."""
 
 
 class Ping(Message, tag="Ping"):

@@ -144,7 +144,6 @@ def test_connection_that_is_dead_only_towards_the_client_is_replaced():
     assert gap_s < 10 and election_count == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no follower hears the client")
 def test_connections_that_are_all_dead_only_towards_the_replicas_are_replaced():
     def discard_uploads(simulation, _):
         for endpoint in simulation.clients[2].process.endpoints.values():

@@ -24,6 +24,7 @@ from typing import Any, NamedTuple, Protocol
 import msgspec
 
 from gpsl.client.connection.chain import ClientChain
+from gpsl.client.connection.upload_loss import UploadLossDetector
 from gpsl.client.connection.uploads import UploadQueue
 from gpsl.client.datasets.interruption import HoursEndedError
 from gpsl.client.datasets.sample_errors import describe_kind, iterate_causes
@@ -164,6 +165,7 @@ class ClientProtocol:
         self._neighbor_keys: dict[int, MaskingKey] = {}
         self._announcements: dict[int, wire.Announcement] = {}
         self._connection_times: dict[int, float] = {}
+        self._upload_loss = UploadLossDetector()
         self.leader: int | None = None
         """The replica with which the client has a session."""
         self._worker: Worker | None = None
@@ -263,6 +265,10 @@ class ClientProtocol:
                 self._answer_probe(replica)
                 if message.unreachable_replica is not None:
                     self._replace_connection(message.unreachable_replica)
+                elif replica == self.leader and self._upload_loss.record_probe(
+                    message.received_bytes, self._environment.get_time()
+                ):
+                    self._replace_connection(replica)
             elif isinstance(message, wire.Refusal):
                 if message.code == error_codes.SECOND_PROCESS:
                     self._refused_at = self._environment.get_time()
@@ -301,6 +307,7 @@ class ClientProtocol:
 
     def _join_leader(self, replica: int, announcement: wire.Announcement) -> None:
         self._discard_work()
+        self._upload_loss.begin_session()
         self.leader, self._attempt = replica, 0
         self._weights, self._weights_digest = _EMPTY_WEIGHTS
         self._window_weights, self._row_weights = {}, _EMPTY_WEIGHTS

@@ -376,7 +376,7 @@ class Gateway:
                     peer.observed_bytes = peer.channel.received_bytes
                     heard_clients.add(peer.client)
                 if peer.client in probes and not peer.is_silent and not peer.channel.get_unsent_bytes():
-                    peer.channel.send(wire.Probe(probes[peer.client]))
+                    peer.channel.send(wire.Probe(probes[peer.client], peer.observed_bytes))
         self._emit(local.HeardClients(sorted(heard_clients)))
 
     def _update_roster(self, roster: local.Roster) -> None:
