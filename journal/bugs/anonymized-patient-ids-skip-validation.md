@@ -11,3 +11,6 @@ Case `anonymized_patient_ids_empty_validation_set`, found by an independent test
 **Test.** The case, in tests/known_issues/cases/validation, shows the open part.
 
 **Cost.** None.
+
+**Why the rest cannot be fixed.** A clinic that anonymizes once and then divides the images at random has the same files as one that anonymizes two exports of different patients.
+Validating on them is wrong for the first. So the client skips them and says why.

@@ -7,10 +7,7 @@ Cases `repeated_file_names_empty_validation_set` and `new_parent_directory_redra
 **Cause.** All parts had one prefix, unless thresholds on the whole dataset selected their paths relative to the common path.
 
 **Fix.** No thresholds. An image's key is its path within the client's data directory, as in the client's own records. Outside that, it has its directory's name.
-Any other sample's key is its id. Keys that are still equal get their occurrence number, which is the split of 0.5.0 if all parts have the same ids.
-
-**Limit.** If parts other than `ImageDataset`s share ids, a new equal id in an earlier part can move a sample. Evaluations skip it if it has trained.
-Such parts have no stable key: the id alone can empty the validation set. That variant of `test_inserted_part_keeps_the_split_of_the_others` is an expected failure.
+Any other sample's key is its id. growth-moves-samples-of-other-part.md has the rule for keys that are still equal.
 
 **Test.** `test_image_keeps_its_side_through_new_parts_growth_and_another_mount` and `test_parts_with_equal_ids_have_the_fraction_and_the_former_split` in tests/client/test_split_rules.py.
 

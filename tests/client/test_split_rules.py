@@ -8,6 +8,7 @@ from gpsl import split_dataset
 from gpsl.client.datasets.dataset_layers import copy_wrappers
 from gpsl.client.datasets.sample_keys import list_group_keys
 from gpsl.client.validation.split_store import SPLIT_HISTORIES_DIRECTORY_NAME
+from gpsl.model.dataset_split import UNINDEXED_PART_COUNT
 from gpsl.model.split_rules import select_split_rules
 from gpsl.model.task import find_sample_ids
 from tests.client.split_clinic import Clinic
@@ -83,8 +84,49 @@ def test_image_keeps_its_side_through_new_parts_growth_and_another_mount(tmp_pat
 def test_parts_with_equal_ids_have_the_fraction_and_the_former_split():
     dataset = ConcatDataset([NumberedSamples(range(25), True)] * 20)
     with select_split_rules(is_former=True):
-        expected = split_dataset(dataset, 0.1)[1].indices
+        former = split_dataset(dataset, 0.1)[1].indices
+    expected = [
+        row for row in range(500) if (row if row >= 25 * UNINDEXED_PART_COUNT else row % 25) in former
+    ]
     assert split_dataset(dataset, 0.1)[1].indices == expected and 30 < len(expected) < 70
+
+
+def list_validation_samples(parts):
+    """Return the part's index and the id of each."""
+    samples = [(index, sample_id) for index, part in enumerate(parts) for sample_id in part.sample_ids]
+    return {samples[row] for row in split_dataset(ConcatDataset(parts), 0.3)[1].indices}
+
+
+@pytest.mark.parametrize("has_images", [False, True])
+@pytest.mark.parametrize("part_count", [2, 12])
+def test_growth_of_parts_with_shared_ids_moves_no_sample(tmp_path, has_images, part_count):
+    def create_part(index, count):
+        if has_images:
+            return create_parts(tmp_path / "archive", [f"{index}/images"], count)[0]
+        return NumberedSamples(range(count), True)
+
+    with select_split_rules(False, data_directory=tmp_path / "data"):
+        parts = [create_part(index, 3 + 7 * index % 40) for index in range(part_count)]
+        grown = list_validation_samples([create_part(index, 60) for index in range(part_count + 1)])
+        kept = {
+            (index, name) for index, name in grown if index < part_count and name in parts[index].sample_ids
+        }
+        assert list_validation_samples(parts) == kept != set()
+
+
+@pytest.mark.parametrize(
+    "first_number",
+    [
+        1000,
+        pytest.param(0, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="indexed ids")),
+    ],
+)
+def test_part_that_is_inserted_before_many_others_moves_no_sample(first_number):
+    parts = [
+        NumberedSamples(range(first_number + 40 * i, first_number + 40 * (i + 1)), True) for i in range(12)
+    ]
+    expected = {(index + 1, name) for index, name in list_validation_samples(parts[1:])}
+    assert {sample for sample in list_validation_samples(parts) if sample[0]} == expected
 
 
 def start_former_run(tmp_path):

@@ -251,3 +251,55 @@ def test_placeholder_of_the_headers_is_recognized_among_all_rows(tmp_path, monke
     cells = [None, *(f"p{row}" for row in range(99))]
     column = PatientColumn(tmp_path, [], "patient_id", False, list(range(100)))
     assert ImagePatients(tmp_path, list(map(str, range(100))), cells, column).list_groups() == cells
+
+
+def load_patient_parts(directory, monkeypatch, patients, has_column=False):
+    """Return an `ImageDataset` of 50 images for each of `patients`. An image's directory is its PatientID."""
+    monkeypatch.setattr(
+        "gpsl.data.patients.read_dicom_patients", lambda _, paths: [path.split("/")[0] for path in paths]
+    )
+    parts = []
+    for index, patient in enumerate(patients):
+        (directory / str(index)).mkdir()
+        rows = [(f"{patient}/{number}", patient) for number in range(50)]
+        parts.append(load_images(directory / str(index), rows, "mrn" if has_column else "site"))
+    return parts
+
+
+@pytest.mark.parametrize("has_column", [False, True])
+@pytest.mark.parametrize("has_read_groups", [False, True])
+def test_dataset_for_each_patient_stays_on_one_side(tmp_path, monkeypatch, has_column, has_read_groups):
+    parts = load_patient_parts(tmp_path, monkeypatch, [f"p{index}" for index in range(12)], has_column)
+    assert not (has_read_groups and any(parts[0].sample_groups or ()))
+    sides = split_dataset(ConcatDataset(parts), 0.3)
+    training, validation = map(list_patients, sides)
+    assert training and validation and training.isdisjoint(validation)
+    assert len(set(list_group_keys(sides[1]))) == len(validation)
+
+
+@pytest.mark.parametrize(
+    "patients", [["h1"] * 5, ["h1", "h2"], ["h1"] * 3 + ["p1", "p2"], ["anonymous", "p1", "p2", "p3"]]
+)
+def test_placeholder_of_whole_parts_is_no_patient(tmp_path, monkeypatch, patients):
+    _, validation = split_dataset(ConcatDataset(load_patient_parts(tmp_path, monkeypatch, patients)), 0.3)
+    assert 5 < sum(row < 50 for row in validation.indices) < 30
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only its share of the rows shows a placeholder"
+)
+def test_growth_does_not_move_the_images_of_a_placeholder_that_looks_like_an_id(tmp_path):
+    rows = [(f"{row:04}", "P0001" if row < 120 else f"P{row // 2}") for row in range(300)]
+    before, after = (split_dataset(load_images(tmp_path, rows[:count]), 0.3)[1] for count in (130, 300))
+    assert before.indices == [row for row in after.indices if row < 130]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only its share of the rows shows a placeholder"
+)
+def test_header_constant_of_only_the_rows_with_blank_cells_is_no_patient(tmp_path, monkeypatch):
+    monkeypatch.setattr(
+        "gpsl.data.patients.read_dicom_patients", lambda _, paths: [path.split("/")[0] for path in paths]
+    )
+    rows = [(f"h1/{row}", "") for row in range(60)] + [(f"p{row}/0", f"p{row}") for row in range(100)]
+    assert load_images(tmp_path, rows).sample_groups[:60] == [None] * 60
