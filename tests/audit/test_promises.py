@@ -351,6 +351,33 @@ def test_uncommitted_weights_fail_in_an_obsolete_attempt_too(tmp_path, changes, 
     assert_violation(run.audit(tmp_path), "P3", text)
 
 
+def swap_two_batches(undrawn_counts, seed, epoch, block):
+    slots = draw_block(undrawn_counts, seed, epoch, block)
+    slots[:64] = np.roll(slots[:64], 32)
+    return slots
+
+
+def build_run_with_numpy(version, **settings):
+    run = start_run(epochs=2, **settings)
+    run.append(commands.RecordBuild(0, 0, commands.Build("1", "2", "x86", True, "cpu", {"numpy": version})))
+    return run.commit_windows()
+
+
+def test_logged_draw_with_two_swapped_batches_fails(tmp_path):
+    result = build_run_with_numpy(np.__version__, draw=swap_two_batches).audit(tmp_path)
+    assert_violation(result, "P5", "block 0 of epoch 0 is not the draw that the seed determines")
+
+
+@pytest.mark.parametrize(
+    ("version", "draw", "has_note"),
+    [(np.__version__, draw_block, False), ("1.0", draw_block, False), ("1.0", swap_two_batches, True)],
+)
+def test_only_the_leaders_numpy_version_can_refute_a_draw(tmp_path, version, draw, has_note):
+    result = build_run_with_numpy(version, draw=draw).audit(tmp_path)
+    assert result.passed
+    assert ("does not repeat the logged draws" in str(get_verdict(result, "P5").details)) == has_note
+
+
 def test_window_before_its_block_fails(tmp_path):
     run = build_run()
     index = find_entries(run, commands.DrawBlock)[0]

@@ -27,6 +27,7 @@ Array = NDArray[Any]
 CLIENT_DTYPE = np.dtype("<u2")
 UINT32 = np.dtype("<u4")
 NO_CLIENT = 2**16 - 1
+BLOCK_SLOT_COUNT = 2**16
 
 
 class ReplayError(Exception):
@@ -174,6 +175,14 @@ class EpochReplay:
         epoch.first_row = self.first_row
         epoch.take_head(np.repeat(np.arange(len(self.used), dtype=CLIENT_DTYPE), epoch.head_counts))
         return epoch
+
+    def repeat_block_draw(self, seed: int) -> Array:
+        """Return the next block as this version of NumPy draws it from `seed`."""
+        seed_sequence = np.random.SeedSequence(seed, spawn_key=(0, self.index, self._block_count))
+        generator, clients = np.random.default_rng(seed_sequence), np.flatnonzero(self._undrawn)
+        slot_count = min(BLOCK_SLOT_COUNT, int(self._undrawn.sum()))
+        quotas = generator.multivariate_hypergeometric(self._undrawn[clients], slot_count)
+        return generator.permutation(np.repeat(clients.astype(CLIENT_DTYPE), quotas))
 
     def append_block(self, block: int, slots: Array) -> None:
         if block != self._block_count:

@@ -46,7 +46,7 @@ class _RunReplay:
         self.history.predecessor = predecessor = log.start.predecessor
         self._max_sample_counts = dict(predecessor.max_sample_counts) if predecessor else {}
         self._last_known_counts: dict[int, int | None] = {}
-        self._has_unreadable_heads = False
+        self._has_unreadable_heads = self._has_unrepeated_draws = False
 
     def apply_command(self, logged: LoggedCommand) -> None:
         command = logged.command
@@ -77,9 +77,7 @@ class _RunReplay:
                 self._pending_epoch, self._has_unreadable_heads = None, True
                 self._add_drop("unreadable", command.client, 0, "head redrawn", command.detail)
             case commands.DrawBlock():
-                if command.epoch != self._get_epoch().index:
-                    raise ReplayError("P4", f"a block of epoch {command.epoch} is drawn outside that epoch")
-                self._get_epoch().append_block(command.block, np.frombuffer(command.slots, CLIENT_DTYPE))
+                self._append_block(command)
             case commands.DepartClients():
                 for departure in command.departures:
                     self._depart_client(departure, command.invalidated_range)
@@ -167,6 +165,27 @@ class _RunReplay:
         if not self.history.epochs:
             raise ReplayError("P2", "the ledger uses an epoch before one is open")
         return self.history.epochs[-1]
+
+    def _append_block(self, command: commands.DrawBlock) -> None:
+        epoch, slots = self._get_epoch(), np.frombuffer(command.slots, CLIENT_DTYPE)
+        if command.epoch != epoch.index:
+            raise ReplayError("P4", f"a block of epoch {command.epoch} is drawn outside that epoch")
+        expected_slots = epoch.repeat_block_draw(self.history.settings.training.get_order_seed())
+        epoch.append_block(command.block, slots)
+        if np.array_equal(slots, expected_slots):
+            return
+        versions = {record.build.libraries.get("numpy") for record in self.history.builds}
+        if versions == {np.__version__}:
+            self._findings.add_violation(
+                "P5", f"block {command.block} of epoch {epoch.index} is not the draw that the seed determines"
+            )
+        elif versions and not self._has_unrepeated_draws:
+            self._has_unrepeated_draws = True
+            self._findings.add_note(
+                "P5",
+                f"NumPy {np.__version__} does not repeat the logged draws, and the leaders may have had "
+                "another version; only the statistics test them",
+            )
 
     def _add_window(self, logged: LoggedCommand, window: commands.CommitWindow) -> None:
         """Defer `window`, so that consecutive windows share the array operations."""
