@@ -15,7 +15,7 @@ Refusing a `training` flag that `build_server_model` sets, because `eval()` for 
 
 **Failed attempt.** A name counted for every object, so `tensor.mean()` in a hook watched the list `Task.mean`. A method's `self.x` now refers only to its class, and a name that is only called refers only to callables.
 
-**Limit.** After `split_model`, a value that a scheduler's builder sets, and that only a module around the cut reads, becomes part of the reference trace.
+**Later fixes.** [A builder's value around the cut](builder-changes-code-before-cut.md), [a shared method](shared-method-hides-changed-value.md) and [a lambda hook](lambda-hook-counts-as-log.md).
 
 **Test.** tests/replica/trainer/test_client_values.py.
 

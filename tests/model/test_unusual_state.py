@@ -133,6 +133,21 @@ def test_value_that_a_new_leader_would_create_differently_is_refused(kind, messa
     assert run.completed_steps == 0
 
 
+class LazyWarmupTask(LazyTask):
+    def build_scheduler(self, optimizer, total_steps):
+        return torch.optim.lr_scheduler.LambdaLR(optimizer, lambda step: float(step >= 3))
+
+
+def test_model_that_the_first_step_copies_at_a_rate_of_zero_is_refused():
+    with pytest.raises(TrainerFailedError, match=r"'reference.*which a step created"):
+        build_run(LazyWarmupTask, kind="copy").train_windows()
+
+
+def test_first_step_may_build_a_constant_model_at_a_rate_of_zero():
+    weights = build_run(LazyWarmupTask, kind="constant").train_windows(before_window=fail_over)
+    assert_weights_close(weights, build_run(LazyWarmupTask, kind="constant").train_windows(), 0)
+
+
 def test_first_step_may_build_a_constant_model():
     weights = build_run(LazyTask, kind="constant").train_windows(before_window=fail_over)
     assert_weights_close(weights, SplitRun({}).train_windows(), 0)

@@ -131,3 +131,29 @@ def test_changes_without_an_effect_on_the_clients_are_accepted():
     expected = start_run(change="server_only", is_preparing=True).train_windows([4] * 3)
     actual = start_run(change="server_only", is_preparing=True).train_windows([4] * 3, fail_over)
     assert_weights_close(actual, expected, 0)
+
+
+class SchedulerBuilderTask(ChangingTask):
+    def build_optimizer(self, parameters):
+        return SplitTask.build_optimizer(self, parameters)
+
+    build_client_optimizer = build_optimizer
+
+    def build_scheduler(self, optimizer, total_steps):
+        CHANGES[self.config["change"]][0](self.models["server"])
+
+
+@pytest.mark.parametrize("change", ["branch", "number", "no_grad", "in_place", "buffer"])
+def test_change_around_the_cut_by_the_schedulers_builder_is_refused(change):
+    OPTIONS.clear()
+    run = SplitRun({"change": change}, task_name=f"{__name__}:SchedulerBuilderTask")
+    with pytest.raises(TrainerFailedError, match=r"or a scheduler changes .*the code before"):
+        run.train_windows()
+    assert run.completed_steps == 0
+
+
+def test_schedulers_builder_may_set_a_value_that_only_the_code_after_the_cut_reads():
+    OPTIONS.clear()
+    config = {"change": "server_only", "is_preparing": True}
+    first, second = (SplitRun(config, task_name=f"{__name__}:SchedulerBuilderTask") for _ in range(2))
+    assert_weights_close(first.train_windows(before_window=fail_over), second.train_windows(), 0)

@@ -1,18 +1,20 @@
 """Recognizes code through which a changing value cannot affect training. Unrecognized code stays checked."""
 
 import ast
+import contextlib
 import inspect
 import itertools
 import types
 from collections.abc import Iterable, Mapping, Set
 from pathlib import PurePath
 
-from gpsl.model.checks.hidden_state import parse_functions
+from gpsl.model.checks.hidden_state import parse_functions, returns_only_none
 from gpsl.model.checks.name_uses import list_bytecode_uses
 
 LOG_WRITER_NAMES = frozenset(
     {"print", "write", "debug", "info", "warn", "warning", "add_scalar", "add_scalars", "add_histogram"}
 )
+_LOG_FUNCTION_NAMES = LOG_WRITER_NAMES | {"append", "update", "__setitem__"}
 _OVERWRITING_NAMES = ("fill_", "zero_", "copy_", "fill")
 _SEEDED_GENERATOR_NAMES = ("default_rng", "RandomState", "Random")
 _EFFECT_FREE_STATEMENTS = (ast.FunctionDef, ast.If, ast.Assign, ast.Assert, ast.Raise, ast.Return, ast.Pass)
@@ -22,6 +24,43 @@ def writes_only_logs(code: types.CodeType) -> bool:
     """Return whether `code` assigns only local variables, and discards only the results of log calls."""
     nodes = _list_nodes([code])
     return bool(nodes) and not any(map(_has_side_effect, nodes))
+
+
+def list_returned_log_calls(code: types.CodeType) -> Set[str] | None:
+    """Return the names of the log functions whose result the lambda `code` returns.
+
+    Return None if it can return anything but those results, None, or its own argument.
+    """
+    if not (functions := parse_functions(code.co_filename).get(code.co_firstlineno)):
+        return _LOG_FUNCTION_NAMES.intersection(code.co_names) or (set() if returns_only_none(code) else None)
+    for function in functions:  # One line may have several.
+        if isinstance(function, ast.Lambda):
+            parameter_names = {x.arg for x in ast.walk(function.args) if isinstance(x, ast.arg)}
+            results = _list_results(function.body)
+            names = {_get_name(x.func) for x in results if isinstance(x, ast.Call)}
+            is_own_source = parameter_names <= set(code.co_varnames) and names <= set(code.co_names)
+            has_other_result = any(
+                not (isinstance(x, ast.Call) or ast.unparse(x) in {"None", *parameter_names}) for x in results
+            )
+            is_log = bool(names or _LOG_FUNCTION_NAMES.intersection(code.co_names))
+            if is_own_source and is_log and names <= _LOG_FUNCTION_NAMES and not has_other_result:
+                return names
+    return set() if returns_only_none(code) else None
+
+
+def _list_results(node: ast.expr) -> list[ast.expr]:
+    """Return the expressions whose value `node` may have."""
+    match node:
+        case ast.IfExp(_, first, second):
+            return [*_list_results(first), *_list_results(second)]
+        case ast.BoolOp(ast.Or(), values):
+            return [result for value in values for result in _list_results(value)]
+        case ast.BoolOp(_, [*_, last]):  # An earlier operand is the result only if it is false.
+            return _list_results(last)
+        case ast.Subscript(ast.Tuple(items) | ast.List(items), index):
+            with contextlib.suppress(ValueError, TypeError, IndexError):
+                return _list_results(items[ast.literal_eval(index)])
+    return [node]
 
 
 def is_result_unread(names: Set[str], codes: Set[types.CodeType]) -> bool:

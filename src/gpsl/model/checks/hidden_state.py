@@ -137,11 +137,11 @@ def _list_input_members(value: object, members: Set[str]) -> list[str]:
 
 
 def is_procedure(method: object) -> bool:
-    return isinstance(method, types.FunctionType) and _returns_only_none(method.__code__)
+    return isinstance(method, types.FunctionType) and returns_only_none(method.__code__)
 
 
 @functools.lru_cache(1024)
-def _returns_only_none(code: types.CodeType) -> bool:
+def returns_only_none(code: types.CodeType) -> bool:
     return all(
         instruction.argval is None
         if instruction.opname == "RETURN_CONST"

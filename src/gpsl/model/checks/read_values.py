@@ -5,6 +5,7 @@ that the trainer's code makes to any other value that those layers read would no
 
 The server half may share a helper or a hook with the client half, so that code can run in the trainer too.
 Its counters, logs and caches are therefore not watched. The clients check that they affect no output.
+That check misses a write that only the server side's argument selects, so such a value is watched.
 """
 
 import contextlib
@@ -12,6 +13,7 @@ import enum
 import functools
 import inspect
 import types
+import weakref
 from collections import deque
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from typing import Any, Self
@@ -20,7 +22,7 @@ import numpy as np
 import torch
 from torch import nn
 
-from gpsl.model.checks.code_patterns import LOG_WRITER_NAMES, writes_only_logs
+from gpsl.model.checks.code_patterns import list_returned_log_calls, writes_only_logs
 from gpsl.model.checks.code_search import (
     HOOK_NAMES,
     CodeSearch,
@@ -28,8 +30,9 @@ from gpsl.model.checks.code_search import (
     list_items,
     list_used_names,
 )
-from gpsl.model.checks.hidden_state import is_procedure
+from gpsl.model.checks.hidden_state import is_procedure, returns_only_none
 from gpsl.model.checks.name_uses import ANY_KEY, Use
+from gpsl.model.checks.optional_writes import find_optional_writes
 from gpsl.model.object_kinds import MAX_SEARCHED_ITEMS, is_helper_class, is_process_local, list_slot_names
 from gpsl.protocol.checksum import compute_checksum, split_bytes
 
@@ -43,7 +46,8 @@ _CONTAINER_TYPES = (dict, list, tuple, set, frozenset, deque)
 _ARRAY_TYPES = (torch.Tensor, np.ndarray, bytearray)
 _STEP_METHOD_NAMES = ("compute_loss", "build_optimizer", "build_client_optimizer", "build_scheduler")
 _GRADIENT_HOOK_NAMES = ("_backward_hooks", "_post_accumulate_grad_hooks")
-_LOG_FUNCTION_NAMES = LOG_WRITER_NAMES | {"append", "update", "__setitem__"}
+_lambda_results = weakref.WeakKeyDictionary[object, bool]()
+"""By lambda, the result of `has_result`. Its search is too slow for every step."""
 
 
 class ReadValues:
@@ -70,6 +74,7 @@ class ReadValues:
         self._sent_tensors = {id(tensor): tensor for tensor in tensors}
         self._sent_storages = {tensor.untyped_storage() for tensor in tensors if _is_dense_tensor(tensor)}
         self._key_uses = functools.cache(self._search.list_key_uses)
+        self._optional_names = self._list_optional_names()
         registry_ids = {id(x) for module in modules.values() for x in (module._parameters, module._modules)}
         self._namespaces = [
             (namespace, uses)
@@ -110,6 +115,13 @@ class ReadValues:
     def _step_uses(self) -> dict[str, int]:
         return self._step_search.list_all_uses()
 
+    def _list_optional_names(self) -> set[str]:
+        """Return the names that the client's code writes only for some arguments, which a step may pass."""
+        if self._server_model is None:  # Its builder may run the client half, to infer a shape.
+            return set()
+        writes = find_optional_writes(self._search.codes)
+        return {name for name, writer_names in writes.items() if not writer_names.isdisjoint(self._step_uses)}
+
     def _list_watched_uses(self, namespace: SearchedNamespace) -> dict[str, int]:
         uses = self._search.list_uses(namespace.scopes)
         parameter_names = getattr(namespace.owner, "_parameters", {}) if _is_module(namespace.owner) else {}
@@ -119,8 +131,8 @@ class ReadValues:
                 uses[name] = 0  # A hook of PyTorch derives it in each pass.
             elif isinstance(value, list | dict | set) and not value and not self._is_step_value(name, value):
                 uses[name] = use | Use.ACCUMULATION  # Only the client's code can fill it.
-            elif use & Use.ASSIGNMENT and self._is_helper_cache(namespace, name):
-                uses[name] = 0
+            elif use & Use.ASSIGNMENT and name not in self._optional_names:
+                uses[name] = 0 if self._is_helper_cache(namespace, name) else use
         return uses
 
     def _is_helper_cache(self, namespace: SearchedNamespace, name: str) -> bool:
@@ -149,7 +161,7 @@ class ReadValues:
             values[f"{path}.<layers>"] = [type(module), *module._modules.values()]
             if any(registries):
                 hooks = (hook for registry in registries for hook in registry.values())
-                if hooks_with_result := list(filter(has_result, hooks)):
+                if hooks_with_result := [hook for hook in hooks if has_result(self._task, hook)]:
                     values[f"{path}.<hooks with a result>"] = hooks_with_result
         return values
 
@@ -158,6 +170,8 @@ class ReadValues:
     ) -> Iterator[tuple[str, object]]:
         """Yield `value`, or those of its entries that the code names, unless it is a log or a cache."""
         path, kind = f"{prefix}.{name}", type(value)
+        if name in self._optional_names and not is_library:
+            use &= ~(Use.ASSIGNMENT | Use.ACCUMULATION)
         if use & ~Use.ANY_ITEM == Use.CONTENT and kind in (bool, int, float):
             yield path, value
             return
@@ -305,19 +319,25 @@ def list_gradient_hooks(model: nn.Module) -> list[object]:
     return [hook for registry in registries if registry for hook in registry.values()]
 
 
-def has_result(hook: Any) -> bool:
+def has_result(task: object, hook: Any) -> bool:
     """Return False for a hook that only observes, such as one for a log."""
     if isinstance(hook, functools.partial | types.MethodType):
-        return has_result(hook.func if isinstance(hook, functools.partial) else hook.__func__)
+        return has_result(task, hook.func if isinstance(hook, functools.partial) else hook.__func__)
     function = inspect.unwrap(hook if inspect.isfunction(hook) else type(hook).__call__)
-    # A lambda returns the result of its `append` or `print`.
-    names = function.__code__.co_names if getattr(function, "__name__", "") == "<lambda>" else ()
-    return not (is_procedure(function) or _LOG_FUNCTION_NAMES.intersection(names))
+    if getattr(function, "__name__", "") != "<lambda>":
+        return not is_procedure(function)
+    if function not in _lambda_results:  # It returns the result of its call, such as `append` or `update`.
+        names = list_returned_log_calls(function.__code__)
+        _lambda_results[function] = names is None or any(
+            code.co_name in names and not returns_only_none(code)
+            for code in CodeSearch(task, {}, [function]).codes
+        )
+    return _lambda_results[function]
 
 
 def _is_log_hook(task: object, hook: object) -> bool:
     """A hook without a result may still change a gradient in place."""
-    codes = () if has_result(hook) else CodeSearch(task, {}, [hook]).codes
+    codes = () if has_result(task, hook) else CodeSearch(task, {}, [hook]).codes
     return bool(codes) and all(map(writes_only_logs, codes))
 
 

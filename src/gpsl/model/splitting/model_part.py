@@ -100,7 +100,7 @@ class ModelPart(nn.Module):
             raise _CutReached(checksum)
 
         try:
-            with self._install_members(), torch.no_grad():
+            with self._install_members():
                 _run_from_cut(self.cut, activations, stop_at_cut)
         except _CutReached as reached:
             return int(reached.args[0])

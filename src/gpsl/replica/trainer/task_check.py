@@ -22,13 +22,17 @@ from gpsl.model.precision import select_precision
 from gpsl.model.randomness import derive_seed, seed_generators, seed_torch
 from gpsl.model.state.codec import Snapshot, decode_state
 from gpsl.model.state.module_state import load_model_state
+from gpsl.model.state.mutable_state import has_equal_elements
 from gpsl.model.tensors import decode_rows, encode_tensor, get_row_type, get_state_tensors, get_torch_dtype
 from gpsl.replica.trainer.cpu.fused_step import step_optimizer
 from gpsl.replica.trainer.evaluation.evaluator import Evaluator, has_validation
 from gpsl.replica.trainer.evaluation.metric_check import check_metrics
+from gpsl.replica.trainer.optimizers.parameter_groups import list_optimized_tensors
+from gpsl.replica.trainer.state.client_values import BuilderChangeError, watch_code_before_cut
 from gpsl.replica.trainer.state.created_values import CreatedValueCheck, mark_descriptors
 from gpsl.replica.trainer.state.halves import SplitModel
 from gpsl.replica.trainer.state.instances import build_next_model
+from gpsl.replica.trainer.state.model_half import ModelHalf
 from gpsl.replica.trainer.step.client_guard import ClientGradientGuard, ClientParameterError
 from gpsl.replica.trainer.step.server_step import ServerTrainer
 from gpsl.settings import RunSettings
@@ -40,6 +44,8 @@ STEP_COUNT = 4
 ROW_COUNT = 4
 """Few rows keep the check short for a large model. A Task that fails on them gets the whole batch."""
 _CLIENT_GRADIENT_SCALE = 0.01
+_UNCHANGED_PARAMETER_FACTOR = 1 - 2**-7
+"""It changes a bfloat16 value too, and keeps signs and zeros."""
 _LABEL_SUM_TOLERANCE = 0.02
 """The tolerance of a label's sum, which covers the rounding of bfloat16."""
 
@@ -76,7 +82,7 @@ class TaskCheck:
                     middle_state, expected = yield from self._train_reference_model(
                         model, initial_state, row_count, losses
                     )
-            except ClientParameterError:
+            except (BuilderChangeError, ClientParameterError):
                 raise
             except (Exception, SystemExit) as error:
                 cause = describe_exception(error)
@@ -135,10 +141,11 @@ class TaskCheck:
         seed, device = self.settings.training.seed, self.device
         model = SplitModel(load_task(self.settings), seed, device)
         trees = decode_state(initial_state)
-        for half in (model.client, model.server):
-            load_model_state(half.model, trees[half.name], model.task, device)
-        model.reset_optimizers(source.task.pipeline, self.total_steps)
         server = model.server
+        with watch_code_before_cut(server.model, self._decode_inputs(self._select_rows(0, row_count)[0])):
+            for half in (model.client, server):  # The state has the attributes that the builders have set.
+                load_model_state(half.model, trees[half.name], model.task, device)
+            model.reset_optimizers(source.task.pipeline, self.total_steps)
         snapshot, gradient_guard = Snapshot(), ClientGradientGuard(model.client.model, server.model)
         self._created_values.record_attributes(model.list_attributes(), 0)
         for step in range(STEP_COUNT):
@@ -149,8 +156,7 @@ class TaskCheck:
             seed_generators(device, seed, "server window", step)
             seed_torch(device, derive_seed(seed, "server step") + step)
             activations, labels = self._select_rows(step, row_count)
-            inputs = decode_rows(activations, self.layout.activation)
-            inputs = inputs.to(device, get_torch_dtype(self.layout.compute_dtype)).requires_grad_()
+            inputs = self._decode_inputs(activations).requires_grad_()
             server.model.zero_grad()
             model.client.model.zero_grad()
             with select_precision(self.settings.training, device):
@@ -170,6 +176,8 @@ class TaskCheck:
             if step == STEPS_BEFORE_RESTORE - 1:
                 model.save_server_state(snapshot)
             self._step_client_half(model, step)
+            for half in (model.client, server) if step == 0 else ():
+                _scale_unchanged_parameters(half, trees[half.name]["model"])
             self._created_values.record_attributes(model.list_attributes(), step + 1)
         results = dict(list(losses.items())[STEPS_BEFORE_RESTORE:])
         return memoryview(snapshot.encode_state()), results | _copy_weights(model)
@@ -209,6 +217,10 @@ class TaskCheck:
             with model.client.wrap_optimizer_step():
                 optimizer.step()
 
+    def _decode_inputs(self, activations: memoryview) -> torch.Tensor:
+        rows = decode_rows(activations, self.layout.activation)
+        return rows.to(self.device, get_torch_dtype(self.layout.compute_dtype))
+
     def _select_rows(self, step: int, row_count: int) -> tuple[memoryview, memoryview]:
         """Return the activations and labels of `step`. Steps differ as far as the window has rows."""
         activations, labels = (
@@ -221,6 +233,16 @@ class TaskCheck:
             )
         )
         return activations.ravel().data, labels.ravel().data
+
+
+def _scale_unchanged_parameters(half: ModelHalf, initial_tensors: dict[str, torch.Tensor]) -> None:
+    """Change the parameters that a step at a rate of 0 has kept, so that a copy from that step differs."""
+    optimized_ids = set(map(id, list_optimized_tensors(half.optimizer)))
+    for name, parameter in half.model.named_parameters():
+        is_trained = id(parameter) in optimized_ids and parameter.grad is not None
+        is_stored = type(parameter) is torch.nn.Parameter and name in initial_tensors
+        if is_trained and is_stored and has_equal_elements(parameter.data.cpu(), initial_tensors[name].cpu()):
+            parameter.detach().mul_(_UNCHANGED_PARAMETER_FACTOR)
 
 
 def _iterate_class_indices(labels: torch.Tensor) -> Iterator[torch.Tensor]:

@@ -6,16 +6,23 @@ The clients call only `build_client_model`, and then receive only the `state_dic
 import contextlib
 from collections.abc import Iterator, Mapping
 
+import torch
 from torch import nn
 
 from gpsl.errors import TaskError
 from gpsl.model.checks.read_values import ReadValues, has_result, list_gradient_hooks
-from gpsl.model.splitting.model_part import list_model_parts
+from gpsl.model.randomness import seed_generators
+from gpsl.model.splitting.cut_search import isolate_state
+from gpsl.model.splitting.model_part import ModelPart, list_model_parts
 from gpsl.model.task import Task
 
 _BUILDER_CHANGES = (".<hooks>", ".requires_grad")
 """The endings of the paths that a builder may change. A hook without a result only observes, and the
 optimizer skips a parameter that it does not hold."""
+
+
+class BuilderChangeError(TaskError):
+    """A builder that the clients do not call changes what the client half reads."""
 
 
 class ClientValues:
@@ -32,7 +39,8 @@ class ClientValues:
         yield
         self._model.train()
         paths = _list_builder_changes(values)
-        if any(has_result(hook) and hook not in self._hooks for hook in list_gradient_hooks(self._model)):
+        hooks = list_gradient_hooks(self._model)
+        if any(has_result(self._task, hook) and hook not in self._hooks for hook in hooks):
             paths.append("a gradient hook")
         _refuse_builder_changes("build_server_model", paths)
 
@@ -65,13 +73,47 @@ class ClientValues:
         return ReadValues(self._task, modules, server_model, self._hooks, tensors)
 
 
+@contextlib.contextmanager
+def watch_code_before_cut(server_model: nn.Module, activations: torch.Tensor) -> Iterator[None]:
+    """The block builds the optimizers, which must not change what a module around the cut does before it.
+
+    This runs the model's `forward` and seeds the generators, so do not pass the instance that trains.
+    """
+    traces = {
+        part: {_trace_code_before_cut(part, activations) for _ in range(2)}
+        for part in list_model_parts(server_model).values()
+    }
+    yield
+    paths = [
+        f"the code before {part.cut.name!r}"
+        for part, checksums in traces.items()
+        if len(checksums) == 1 and None not in checksums
+        if _trace_code_before_cut(part, activations) not in {None, *checksums}
+    ]
+    _refuse_builder_changes("the builder of an optimizer or a scheduler", paths)
+
+
+def _trace_code_before_cut(part: ModelPart, activations: torch.Tensor) -> int | None:
+    """Return None if the code raises, which the first step reports."""
+    seed_generators(activations.device, "code before the cut")
+    containers = map(part.get_submodule, part.container_paths)
+    registries = [x for module in containers for x in (module._buffers, module._parameters, module._modules)]
+    with contextlib.suppress(Exception), isolate_state(part.cut.model), contextlib.ExitStack() as stack:
+        for registry in registries:  # The half takes over the members that `forward` registers.
+            stack.callback(registry.update, dict(registry))  # type: ignore[arg-type]
+            stack.callback(registry.clear)
+        stack.enter_context(torch.enable_grad())
+        return part.trace_client_code(activations)
+    return None
+
+
 def _list_builder_changes(values: ReadValues) -> list[str]:
     return [path for path in values.list_changes() if not f".{path}".endswith(_BUILDER_CHANGES)]
 
 
 def _refuse_builder_changes(builder_name: str, paths: list[str]) -> None:
     if paths:
-        raise TaskError(
+        raise BuilderChangeError(
             f"{builder_name} changes what the client model reads ({', '.join(paths)}), but the clients call "
             "only build_client_model; set it there, or keep it in a persistent buffer"
         )
