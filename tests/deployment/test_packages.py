@@ -3,11 +3,13 @@
 import os
 import shutil
 import sys
+from unittest.mock import Mock
 
 import msgspec
 import pytest
 from msgspec.structs import replace
 
+from gpsl.cli.run_package import pack_task
 from gpsl.deployment.certificates import CertificateAuthority
 from gpsl.deployment.packages.archive import (
     MAGIC,
@@ -24,6 +26,7 @@ from gpsl.deployment.packages.signing import compute_package_id, verify_signatur
 from gpsl.settings import DeclaredRow, RunSettings, TrainingSettings
 from gpsl.storage.owned_directory import create_owned_directory
 from gpsl.transport.framing import HEADER
+from tests.cli.harness import Deployment
 from tests.deployment.packages import AUTHORITY, ISSUER, sign_settings
 from tests.model.task_files import write_files
 
@@ -174,3 +177,26 @@ def test_signature_and_id_cover_the_archive_the_task_its_table_and_the_row(tmp_p
         assert compute_package_id(changed) != compute_package_id(signed)
         with pytest.raises(PackageError, match="no valid signature"):
             verify_signature(changed, AUTHORITY)
+
+
+def test_directories_without_a_packed_file_are_listed(tmp_path, capsys):
+    write_files(tmp_path, {"study.py": "", "a/b/table.csv": "", "cache/.gitkeep": "", "env/v/pyvenv.cfg": ""})
+    (tmp_path / "a/output").mkdir()
+    assert pack_directory(tmp_path, "study:Task").empty_directories == ["cache", "a/output"]
+    pack_task(tmp_path, RunSettings(TrainingSettings(task="study:Task")), None)
+    assert "omitted 2 directories without a packed file, such as cache" in capsys.readouterr().err
+
+
+def test_sign_task_repacks_a_directory_that_only_a_new_run_may_not_deliver(tmp_path, monkeypatch):
+    """Release 0.5.0 packed archives that it could not search for keys."""
+    files = {"study.py": b"", "tables.7z": b"7z\xbc\xaf\x27\x1c" + bytes(64)}
+    (directory := tmp_path / "task").mkdir()
+    for name, content in files.items():
+        (directory / name).write_bytes(content)
+    with pytest.raises(PackageError, match=r"tables\.7z"):
+        pack_directory(directory, "study:Task")
+    monkeypatch.setattr("gpsl.cli.run.renew_signatures", renew_signatures := Mock())
+    with Deployment(tmp_path, 1, ["North"]) as deployment:
+        options = "--task-dir", directory, "--set", "training.task=study:Task"
+        deployment.run_operator("run", "sign-task", deployment.cluster_file, *options)
+    assert renew_signatures.call_args.args[2] == encode_archive(files)

@@ -141,3 +141,24 @@ def test_a_client_without_a_current_address_reports_it_and_rejoins_with_a_renewe
         deployment.run_operator("clients", "renew", "North", "--output-dir", bundle)
         deployment.start_client("North")
         deployment.run_operator("run", "start", deployment.cluster_file, "--wait")
+
+
+@pytest.mark.slow
+def test_a_kept_replica_refuses_a_removed_one_after_the_loss_of_its_disk(tmp_path):
+    with ChangingDeployment(tmp_path, 3, ["North"]) as deployment:
+        for replica_id in range(3):
+            deployment.start_replica(replica_id)
+        deployment.wait_for_leader()
+        deployment.begin_change(0, 1, 3)
+        deployment.start_replica(3)
+        deployment.run_operator("replicas", "wait")
+        wait_until(lambda: "the replicas are 0, 1, 3 (stable)" in deployment.read_log(0))
+        deployment.terminate_nodes(0, 1, 2, 3)
+        shutil.rmtree(deployment.get_state_directory(0))
+        (tmp_path / "0.log").unlink()
+        for replica_id in (0, 2):
+            deployment.start_replica(replica_id)
+        wait_until(lambda: "replica 2 has been removed from the cluster" in deployment.read_log(0))
+        for replica_id in (1, 3):
+            deployment.start_replica(replica_id)
+        wait_until(lambda: sorted(deployment.get_roles().values()) == ["follower", "follower", "leader"])

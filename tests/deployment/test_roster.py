@@ -14,7 +14,13 @@ from gpsl.consensus.metadata import LogSummary, Vote, store_metadata
 from gpsl.deployment.bundle import ClientRegistration, load_bundle, read_bundle_file
 from gpsl.deployment.cluster_description import export_description, read_description
 from gpsl.deployment.provision import issue_replica_bundle, reissue_cluster
-from gpsl.deployment.roster import check_state_directory, update_grown_bundle
+from gpsl.deployment.roster import (
+    Roster,
+    check_state_directory,
+    replay_roster,
+    store_removals,
+    update_grown_bundle,
+)
 from gpsl.errors import GpslError
 from gpsl.ledger import commands
 from gpsl.storage.files import LocalFileSystem
@@ -157,3 +163,42 @@ def test_obsolete_description_does_not_restore_a_removed_replica(tmp_path):
     (operator_path / "bundle.json").write_bytes(msgspec.json.encode(content))
     with pytest.raises(GpslError, match="the replicas are 1"):
         issue_replica_bundle(operator_path, 0, old_replicas, directory.clients, tmp_path / "reissued")
+
+
+def test_replica_bundle_stores_only_a_complete_removal_of_another_replica(tmp_path, monkeypatch, caplog):
+    with Deployment(tmp_path, 3, ["North"]) as deployment:
+        kept_path, _, removed_path = sorted((deployment.bundles / "replicas").iterdir())
+    replicas = initial = load_bundle(kept_path, "replica").replicas
+    replicas = initial.plan_change(
+        [initial.addresses[0], initial.addresses[1], replica_set.ReplicaAddress("x")]
+    )
+    while replicas.phase != "stable":
+        store_removals(kept_path, replicas)
+        replicas = replicas.advance_change()
+    with monkeypatch.context() as patch:
+        patch.setattr("gpsl.deployment.provision.write_file_atomically", Mock(side_effect=PermissionError))
+        store_removals(kept_path, replicas)
+    assert "would accept the removed replicas" in caplog.text
+    assert load_bundle(kept_path, "replica").replicas == initial
+    for path, expected in ((kept_path, replicas), (removed_path, initial)):
+        store_removals(path, replicas)
+        assert load_bundle(path, "replica").replicas == expected
+
+
+@pytest.mark.parametrize("serial", [1, 7])
+@pytest.mark.parametrize("is_revoked_again", [False, True])
+def test_stale_roster_gets_a_readmission_from_later_revocations(serial, is_revoked_again):
+    logged_commands = [
+        commands.RegisterClients([("North", 1), ("South", 2)]),
+        commands.RevokeClient(0),
+        commands.RegisterClients([("North", serial)]),
+        *[commands.RevokeClient(0)] * is_revoked_again,
+    ]
+    entries = [
+        Entry(1, index, commands.encode_record(command, index))
+        for index, command in enumerate(logged_commands, 1)
+    ]
+    current = replay_roster(entries)
+    stale = msgspec.json.decode(msgspec.json.encode(replay_roster(entries[:2])), type=Roster)
+    assert {*stale.apply_revocations(current.revocations).current_clients} == {*current.current_clients}
+    assert len(current.current_clients) == 2 - is_revoked_again

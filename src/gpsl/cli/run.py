@@ -165,7 +165,8 @@ def renew_signature(
 
     operator = load_operator(bundle, timeout_s)
     settings = load_cluster_file(cluster_path, overrides or []).get_run_settings()
-    renew_signatures(operator, settings, pack_task(task_dir, settings, example_data), bundle)
+    archive = pack_task(task_dir, settings, example_data, is_delivered=False)
+    renew_signatures(operator, settings, archive, bundle)
 
 
 app.command("compare")(compare_runs)

@@ -57,10 +57,12 @@ def write_archive_files(archive: bytes | memoryview, output_dir: Path) -> None:
         raise ConfigurationError(f"cannot create --output-dir {output_dir}: {error.strerror}") from error
 
 
-def pack_task(task_dir: Path, settings: "RunSettings", example_data: Path | None) -> bytes:
+def pack_task(
+    task_dir: Path, settings: "RunSettings", example_data: Path | None, is_delivered: bool = True
+) -> bytes:
     from gpsl.deployment.packages.packing import pack_directory
 
-    packed = pack_directory(task_dir, settings.training.task, example_data)
+    packed = pack_directory(task_dir, settings.training.task, example_data, is_delivered)
     print_lines(f"Packed {packed.file_count:,} files of {task_dir} into {len(packed.archive):,} bytes.")
     if omitted := packed.omitted_directories:
         print_lines(
@@ -71,6 +73,12 @@ def pack_task(task_dir: Path, settings: "RunSettings", example_data: Path | None
     if paths := packed.example_paths:
         print_lines(
             f"note: omitted {len(paths):,} files or directories of --example-data, such as {paths[0]}",
+            to_stderr=True,
+        )
+    if paths := packed.empty_directories:
+        print_lines(
+            f"note: omitted {len(paths):,} directories without a packed file, such as {paths[0]}; "
+            "the Task must create those that it needs",
             to_stderr=True,
         )
     return packed.archive

@@ -5,6 +5,7 @@ Their serial numbers are random, so this initial roster identifies the cluster, 
 """
 
 import contextlib
+import logging
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -13,13 +14,16 @@ from gpsl.consensus.interface import Entry
 from gpsl.consensus.log_segments import LOG_DIRECTORY, read_entries
 from gpsl.consensus.metadata import LogSummary, read_metadata
 from gpsl.consensus.recovery.stored_state import read_recoverable_entries
-from gpsl.deployment.bundle import Bundle, BundleFile, ClientRegistration
+from gpsl.consensus.replica_set import ReplicaSet
+from gpsl.deployment.bundle import Bundle, BundleFile, ClientRegistration, read_bundle_file
 from gpsl.deployment.provision import update_operator_bundle
 from gpsl.errors import ConfigurationError, GpslError
 from gpsl.ledger import commands
 from gpsl.ledger.replica_files import ReplicaFiles
 from gpsl.ledger.state import ClientEntry, ClusterState
 from gpsl.storage.files import LocalFileSystem, StorageError
+
+logger = logging.getLogger(__name__)
 
 
 @dataclass(frozen=True)
@@ -29,9 +33,12 @@ class Roster:
     """Each client that is not revoked, with its most recently registered serial number."""
     revocations: list[commands.Revocation] = field(default_factory=list)
     """Those that `current_clients` reflects."""
+    revoked_clients: list[ClientEntry] = field(default_factory=list)
+    """Later revocations may show that one of them was readmitted."""
 
     def apply_revocations(self, revocations: list[commands.Revocation]) -> "Roster":
         clients = [ClientEntry(client.name, [client.serial]) for client in self.current_clients]
+        clients += self.revoked_clients
         return _build_roster(
             self.initial_clients, ClusterState(clients=clients, revocations=self.revocations), revocations
         )
@@ -55,7 +62,8 @@ def _build_roster(
 ) -> Roster:
     state.clients = state.preview_clients(revocations)
     all_revocations = [*state.revocations, *state.find_unknown_revocations(revocations)]
-    return Roster(initial_clients, _list_registrations(state), all_revocations)
+    revoked_clients = [client for client in state.clients if not client.serials]
+    return Roster(initial_clients, _list_registrations(state), all_revocations, revoked_clients)
 
 
 def read_log(state_directory: Path) -> list[Entry]:
@@ -120,6 +128,25 @@ def update_grown_bundle(state_directory: Path, bundle_directory: Path, bundle: B
                 f"so it would start a second cluster after a disk loss; {error}. Install the bundle that "
                 "`gpsl replicas change` wrote for it, or make this one writable for one start"
             ) from error
+
+
+def store_removals(bundle_directory: Path, replicas: ReplicaSet) -> None:
+    """Write the committed `replicas` to a replica's bundle that lacks a removal, so it outlasts the disk."""
+    try:
+        bundle = read_bundle_file(bundle_directory)
+        stored = bundle.get_replicas()
+        if (
+            replicas.phase == "stable"
+            and int(bundle.identity.name) in replicas.addresses
+            and any(replicas.is_removed(i) and not stored.is_removed(i) for i in range(replicas.next_id))
+        ):
+            update_operator_bundle(bundle_directory, replicas)
+    except GpslError as error:
+        logger.warning(
+            "%s; until it has a bundle from `gpsl reissue --replica`, this replica would accept the removed "
+            "replicas after a loss of its disk",
+            error,
+        )
 
 
 def _list_registrations(state: ClusterState) -> list[ClientRegistration]:

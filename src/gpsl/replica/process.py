@@ -24,12 +24,13 @@ from typing import Any, TypeVar
 import msgspec
 
 from gpsl.consensus.deferred_call import DeferredCall
-from gpsl.consensus.interface import ApplicationMessage, ConsensusOutput, Entry, VerifyEntry
+from gpsl.consensus.interface import ApplicationMessage, ConsensusOutput, Entry, ReplicasChanged, VerifyEntry
 from gpsl.consensus.log_segments import LOG_DIRECTORY, read_entries
 from gpsl.consensus.process import ConsensusConfig
 from gpsl.consensus.replica_set import ReplicaAddress, ReplicaSet
 from gpsl.deployment.bundle import load_bundle
 from gpsl.deployment.packages.archive import TASK_DIRECTORY_NAME
+from gpsl.deployment.roster import store_removals
 from gpsl.errors import GpslError
 from gpsl.ledger.replica_files import ReplicaFiles
 from gpsl.ledger.state import ClusterState
@@ -243,9 +244,14 @@ class _ReplicaProcess:
             consensus_config,
             [],
             ConsensusOutput,
-            lambda output: self._coordinator.handle_consensus_output(output),
+            self._handle_consensus_output,
         )
         return self._children["consensus"]
+
+    def _handle_consensus_output(self, output: ConsensusOutput) -> None:
+        self._coordinator.handle_consensus_output(output)
+        if isinstance(output, ReplicasChanged) and not self._config.addresses:
+            store_removals(Path(self._config.bundle_directory), self._coordinator.replicas)
 
     def _start_trainer(self) -> None:
         config = self._config

@@ -35,12 +35,19 @@ class PackedDirectory(NamedTuple):
     """The bundles, state directories and virtual environments."""
     example_paths: list[str]
     """The omitted files and directories of `--example-data`."""
+    empty_directories: list[str]
+    """Those without a packed file, which an archive cannot hold."""
 
 
-def pack_directory(directory: Path, task_name: str, example_data: Path | None = None) -> PackedDirectory:
-    """`directory` must contain the module of the Task `task_name`."""
+def pack_directory(
+    directory: Path, task_name: str, example_data: Path | None = None, is_delivered: bool = True
+) -> PackedDirectory:
+    """`directory` must contain the module of the Task `task_name`.
+
+    Without `is_delivered`, the archive is only compared with a run's, so it is not searched for keys.
+    """
     try:
-        paths, omitted_directories, example_paths = _list_files(
+        paths, omitted_directories, example_paths, directories = _list_files(
             directory, _list_example_files(example_data, directory) if example_data else set()
         )
         files = {path.relative_to(directory).as_posix(): path.read_bytes() for path in paths}
@@ -58,13 +65,20 @@ def pack_directory(directory: Path, task_name: str, example_data: Path | None = 
                 "delivered; give the example data a directory of its own"
             )
     key_search = KeySearch()
-    for path, content in files.items():
+    for path, content in files.items() if is_delivered else ():
         key_search.check_file(str(directory / path), content)
-    return PackedDirectory(encode_archive(files), len(files), omitted_directories, example_paths)
+    skipped_paths = (directory / name for name in (*omitted_directories, *example_paths))
+    used_directories = {parent for path in (*paths, *skipped_paths) for parent in (path, *path.parents)}
+    empty_directories = [
+        path.relative_to(directory).as_posix() for path in directories if path not in used_directories
+    ]
+    return PackedDirectory(
+        encode_archive(files), len(files), omitted_directories, example_paths, empty_directories
+    )
 
 
-def _list_files(root: Path, example_ids: set[_FileId]) -> tuple[list[Path], list[str], list[str]]:
-    """Return the files to pack, and both kinds of omitted paths. No content is read before the size check."""
+def _list_files(root: Path, example_ids: set[_FileId]) -> tuple[list[Path], list[str], list[str], list[Path]]:
+    """Return the files to pack, both kinds of omitted paths, and the directories. It reads no file."""
     files, omitted_directories, example_paths, directories, byte_count = [], [], [], [root], 0
     for directory in directories:
         if any((directory / marker).exists() for marker in _OMITTED_DIRECTORY_MARKERS):
@@ -87,7 +101,7 @@ def _list_files(root: Path, example_ids: set[_FileId]) -> tuple[list[Path], list
                 check_package_size(byte_count, len(files))
             else:
                 raise PackageError(f"--task-dir: {path} is a link or a special file; replace it with a copy")
-    return files, omitted_directories, example_paths
+    return files, omitted_directories, example_paths, directories
 
 
 def _list_example_files(directory: Path, task_directory: Path) -> set[_FileId]:
