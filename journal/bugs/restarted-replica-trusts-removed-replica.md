@@ -6,7 +6,7 @@
 
 **Fix.** The gateways get no set until the replica has recovered, which also covers a wiped or restored disk. Until then they serve no replica, and keep the peers' revocation lists for later.
 
-**Open.** The peer port must accept the bundle's replicas until it has a later set, since they may be the only source of the log.
+The peer port must accept the bundle's replicas until it has a later set, since they may be the only source of the log. So [the bundle keeps each removal](wiped-replica-accepts-removed-replica.md).
 
 **Test.** `tests/replica/gateway/test_replica_authority.py`.
 
