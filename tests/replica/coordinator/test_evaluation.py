@@ -64,6 +64,7 @@ def test_disconnected_client_that_departs_during_an_evaluation_gets_a_shorter_ti
         ("stop", False, DISCONNECTED_TIMEOUT_S),
         ("stop", True, MAX_STOPPED_TIMEOUT_S),
         ("revoke", False, DISCONNECTED_TIMEOUT_S),
+        ("leave", False, DISCONNECTED_TIMEOUT_S),
     ],
 )
 def test_operator_ends_the_wait_of_a_final_evaluation_with_a_store(command, is_connected, timeout_s):
@@ -80,6 +81,8 @@ def test_operator_ends_the_wait_of_a_final_evaluation_with_a_store(command, is_c
     evaluation = Evaluation(7, run, run.latest_checkpoint, leader, leader.sessions, **options)
     evaluation.handle_trainer_reply(trainer.EvaluationBegun(7, memoryview(leader.weights)))
     send_reply(evaluation, 0)
+    if command == "leave":
+        apply_run_command(run, commands.RecordLeave(1, True), b"")
     run.is_stopped, leader.now = command == "stop", timeout_s - 1
     assert run.is_finished and finish_evaluation(leader, evaluation) is None
     leader.now += 2

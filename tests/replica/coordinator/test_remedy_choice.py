@@ -86,3 +86,9 @@ def test_accept_loss_covers_only_the_burst_that_the_status_has_shown(window_inde
     assert not proposer.propose.called and find_remedy(leader, {0}, 500.0) == NO_REMEDY
     assert leader.report_burst(window_index, 100, 120)
     assert not leader.report_burst(window_index, *later_range)
+
+
+def test_burst_is_retried_after_the_drop_guard_has_accepted_all_samples_of_its_client():
+    leader = Leader()
+    leader.run.accepted_unreadable_counts[0] = 1000
+    assert not leader.report_burst(0, 100, 120)

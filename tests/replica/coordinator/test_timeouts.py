@@ -102,3 +102,16 @@ def test_each_period_awaits_an_offline_client_only_briefly_after_its_timeout():
     timers.suspend_timers(1.0, {0}, 86_400)
     elapsed_s = [timeout.elapsed_s for _, timeout in sorted(timers.find_timeouts([0, 1], 0.0).items())]
     assert elapsed_s == [86_400 - MAX_RETURN_WAIT_S, 90_000]
+
+
+@pytest.mark.parametrize("has_contact", [False, True])
+def test_pause_of_the_run_suspends_the_timers_until_a_contact(has_contact):
+    timers = ClientTimers(0)
+    run_ticks(timers, 0, 25)
+    for now in range(25, 1001):
+        timers.pause_timers(now, TIMEOUT_S)
+    if has_contact:
+        timers.record_contact(0)
+    assert not run_ticks(timers, 1000, 1004)
+    assert bool(run_ticks(timers, 1004, 1006)) is not has_contact
+    assert bool(timers.find_awaited_clients(TIMEOUT_S)) is not has_contact

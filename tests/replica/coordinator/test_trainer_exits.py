@@ -67,3 +67,17 @@ def test_task_of_a_stopped_run_is_not_loaded_again_after_repeated_exits(replica,
     assert task.is_ready and not replica.coordinator.get_status().problem
     replica.start_run(b"second")
     assert task.is_ready and not task.prepare_error
+
+
+def test_task_of_a_paused_run_is_not_loaded_again_until_the_resumption(replica):
+    task = replica.coordinator.task
+    prepared = task.prepared
+    replica.send_request(api.PauseRun())
+    for _ in range(MAX_EXIT_COUNT):
+        assert not task.prepare_error
+        replica.send_trainer_reply(prepared)
+        replace_trainer(replica)
+    assert "whenever it loaded the Task" in replica.coordinator.get_status().problem
+    assert replica.send_request(api.ResumeRun()) == api.Done()
+    replica.send_trainer_reply(prepared)
+    assert replica.coordinator.leadership.run_leader and not replica.state.run.is_paused

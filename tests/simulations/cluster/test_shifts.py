@@ -52,11 +52,14 @@ def test_failed_validation_upload_is_reported_and_repeated(monkeypatch, fault):
     assert [result.missing_clients for result in select_commands(records, commands.RecordEvaluation)] == [[]]
 
 
-@pytest.mark.parametrize(("outage_end_s", "unreadable_counts"), [(25, {}), (1000, {2: 6})])
+@pytest.mark.parametrize(
+    ("outage_end_s", "is_lost", "unreadable_counts"),
+    [(25, False, {}), (1000, False, {2: 6}), (1000, True, {2: 7})],
+)
 def test_validation_upload_with_a_burst_is_reported_and_repeated(
-    monkeypatch, outage_end_s, unreadable_counts
+    monkeypatch, outage_end_s, is_lost, unreadable_counts
 ):
-    """A lasting outage grows after the first upload, which must stay."""
+    """A lasting outage grows after the first upload, which must stay unless the store loses it."""
     run_validation, problems = HashWorker.run_validation, []
     get_labels, require = model.get_validation_labels, run_checker.require
     if unreadable_counts:  # The checker expects the metric of all samples.
@@ -83,6 +86,15 @@ def test_validation_upload_with_a_burst_is_reported_and_repeated(
         simulation.cluster.scheduler.schedule(
             24, lambda: problems.append(simulation._status.leader.client_problems)
         )
+        if is_lost:
+            simulation.cluster.scheduler.schedule(26, delete_validation_rows, simulation)
+
+    def delete_validation_rows(simulation):
+        for node in simulation.cluster.nodes:
+            store = node.process.application.coordinator.store
+            store._delete_streams(
+                [s for k, s in store.streams.items() if k.epoch == commands.VALIDATION_EPOCH]
+            )
 
     monkeypatch.setattr(HashWorker, "run_validation", omit_rows)
     _, records = run_timetable([[(90, 1000)], [(90, 1000)], [(0, 80)]], schedule_read)

@@ -144,7 +144,7 @@ class Coordinator:
         detail, is_loading = f"the trainer process exited with code {exit_code}", self.task.prepared is None
         self.health.handle_trainer_loss(detail)
         leader = self.leadership.run_leader
-        is_unused = run.is_finished and not (leader and leader.evaluation)
+        is_unused = (run.is_finished or run.is_paused) and not (leader and leader.evaluation)
         if (is_loading or is_unused or leader) and self._trainer_exits.record_exit(run, is_loading):
             if is_loading or is_unused:
                 self.task.handle_fatal_load(f"{detail} whenever it loaded the Task; see the replica's log")
@@ -193,7 +193,7 @@ class Coordinator:
         self.health.check_processes()
         self.leadership.handle_tick()
         self.task.handle_tick()
-        self._run_queue.handle_tick()
+        self._run_queue.handle_tick(self.health.hung_operation)
         self.operator_requests.recovery_losses.submit_losses(
             self.leadership.proposer, self.consensus_status.leader_id
         )

@@ -141,6 +141,8 @@ class Evaluation:
     def get_blocking_clients(self) -> tuple[set[int], float]:
         """Return the awaited clients whose replies are not stored, and the time since the last progress."""
         clients = self.get_awaited_clients() - self._stored_uploads.keys()
+        if (reader := self._reader) and self._run.validation_uploads:
+            clients -= {c for c in clients if reader.is_fetching_upload(c, self._weights_digest)}
         return clients, self._timers.get_time_since_progress_s()
 
     def request_rows(self, client: int) -> None:
@@ -414,7 +416,9 @@ class Evaluation:
         )
 
     def _is_expected_back(self, client: int) -> bool:
-        return not (self._run.is_stopped or client in self._run.departures or self._is_revoked(client))
+        run = self._run
+        has_left = client in run.departures or client in run.leaving_clients
+        return not (run.is_stopped or has_left or self._is_revoked(client))
 
     def _may_reply(self, client: int) -> bool:
         """With a row store, a client is offline for hours by design, so only an operator ends that wait."""

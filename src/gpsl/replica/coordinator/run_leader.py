@@ -128,7 +128,7 @@ class RunLeader:
             environment,
             prepared.has_validation,
         )
-        self._validation_reader = ValidationReader(run, store, environment)
+        self._validation_reader = ValidationReader(run, store, copier, environment)
         environment.write_links(run.run_id, 0, b"")  # The gateways open the chain, and cannot create it.
         fingerprint = prepared.definition_digest or prepared.fingerprint
         self.membership_feed = MembershipFeed()
@@ -176,7 +176,7 @@ class RunLeader:
         if self.pipeline and (window := self.pipeline.get_window_awaiting_key()):
             return {window.key_holder}, now - window.phase_started_at
         if self.pipeline and (window := self.pipeline.get_blocking_window()):
-            return window.missing_clients, now - window.phase_started_at
+            return window.missing_clients - self.prefetcher.fetched_clients, now - window.phase_started_at
         if (inventory := self.opener.inventory) and not self.pipeline:
             return inventory.get_awaited_clients(), now - inventory.started_at
         clients = self.pipeline.find_overdue_clients() if self.pipeline else self._get_last_deferred_clients()
@@ -203,7 +203,10 @@ class RunLeader:
         inventory = self.opener.inventory
         if run.is_paused or run.is_finished or self.pipeline is not pipeline:
             self.discard_speculation()
-            self.membership.timers.restart_progress_timers()  # No client can answer a discarded request.
+            if run.is_paused:
+                self.membership.pause_timeouts(self.environment.get_time())
+            else:
+                self.membership.timers.restart_progress_timers()  # No client can answer a discarded request.
         elif inventory and inventory.set_candidates(self.membership.get_candidates()):
             self.opener.initialization = None
         if run.is_paused:
@@ -256,10 +259,15 @@ class RunLeader:
         self.rechecks.handle_tick(now)
         self.lead_meter.handle_tick(now)
         self.membership.timers.propose_record(
-            self.proposer, self.membership.presence.offline_clients, self.reports.list_outages()
+            self.proposer,
+            self.membership.presence.offline_clients,
+            self.reports.list_outages(),
+            self.membership.guarded_clients if self.resumes_at else (),
         )
-        if self.run.is_finished or self.run.is_paused:
+        if self.run.is_finished:
             self.membership.reset_timeouts(now)
+        elif self.run.is_paused:
+            self.membership.pause_timeouts(now)
         if self.run.is_finished or self.run.is_paused or self.resumes_at:
             self.speed_meter.discard_round()
             return

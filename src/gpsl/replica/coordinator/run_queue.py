@@ -8,11 +8,18 @@ from collections.abc import Callable
 
 from msgspec.structs import replace
 
+from gpsl.ledger.commands import RecordEvaluation
+from gpsl.replica.coordinator.evaluation import find_unevaluated_checkpoint
 from gpsl.replica.coordinator.leadership import Leadership
 from gpsl.replica.coordinator.task_preparation import TaskPreparation
+from gpsl.replica.messages import trainer_messages as trainer
 
 START_DELAY_S = 3.0
 """For this long one leader serves the ended run, so that the clients get its last links for their records."""
+_EVALUATION_OPERATIONS = {
+    request.__name__
+    for request in (trainer.Prepare, trainer.BeginEvaluation, trainer.EvaluateRows, trainer.FinishEvaluation)
+}
 
 
 class RunQueue:
@@ -22,7 +29,9 @@ class RunQueue:
         self._get_time = get_time
         self._start_time: float | None = None
 
-    def handle_tick(self) -> None:
+    def handle_tick(self, hung_operation: str = "") -> None:
+        if hung_operation in _EVALUATION_OPERATIONS:
+            self._fail_stopped_evaluation(hung_operation)
         proposer = self._leadership.proposer
         if not (proposer and self._has_run_ended()):
             self._start_time = None
@@ -34,6 +43,17 @@ class RunQueue:
             proposer.propose(replace(start, suspends_training_run=start.settings.is_evaluation))
             self._leadership.end_run_leadership()
             self._start_time = None
+
+    def _fail_stopped_evaluation(self, hung_operation: str) -> None:
+        """Each new trainer would repeat the operation, and `gpsl run stop` must release the queue."""
+        proposer = self._leadership.proposer
+        if not (proposer and proposer.is_idle and (run := proposer.proposed.run) and run.is_stopped):
+            return
+        if checkpoint := find_unevaluated_checkpoint(run):
+            if self._leadership.run_leader:
+                self._leadership.run_leader.evaluation = None
+            error = f"the run was stopped, and the trainer's operation {hung_operation} missed its deadline"
+            proposer.propose(RecordEvaluation(checkpoint.step, 0, {}, [], [], error))
 
     def _has_run_ended(self) -> bool:
         """The end must have committed, and the Task must be loaded, which tells whether it validates."""

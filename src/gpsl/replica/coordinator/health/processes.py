@@ -43,6 +43,12 @@ class HealthMonitor:
         return self._operation_timer.duration
 
     @property
+    def hung_operation(self) -> str:
+        """The trainer's operation if it has missed its deadline or `FIRST_OPERATION_DEADLINE_S`, or ""."""
+        is_hung = self.trainer_busy_s > min(self._get_deadline_s(), FIRST_OPERATION_DEADLINE_S)
+        return self._heartbeat.operation if self._heartbeat and is_hung else ""
+
+    @property
     def is_consensus_suspected(self) -> bool:
         return self.consensus.inactivity.duration >= SUSPICION_TIMEOUT_S
 

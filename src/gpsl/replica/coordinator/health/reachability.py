@@ -145,8 +145,7 @@ class ReachabilityMonitor:
         self._transfer_leadership(term)
         command = ObserveClients(sorted({*observed, *self._missed_clients}))
         command.leader_term = term if is_term_current else None
-        if len(self.voter_ids) > 1:
-            command.probed_clients = [(client, None) for client in silent_clients]
+        command.probed_clients = [(client, None) for client in silent_clients]
         broadcast_command(self._environment, command)
 
     def _finish_round(self) -> set[int]:

@@ -11,12 +11,15 @@ MAX_EXIT_COUNT = 3
 class TrainerExits:
     def __init__(self) -> None:
         self._operation: tuple[bytes, int | None] | None = None
-        """The run id and the step of the last exit. The step is None while an unfinished run's Task loads."""
+        """The run id and the step of the last exit. The step is None while a training run's Task loads."""
         self._exit_count = 0
 
     def record_exit(self, run: RunState, is_loading: bool) -> bool:
         """Return whether the Task is at fault."""
-        operation = run.run_id, None if is_loading and not run.is_finished else run.step_count
+        operation = (
+            run.run_id,
+            None if is_loading and not (run.is_finished or run.is_paused) else run.step_count,
+        )
         self._exit_count = self._exit_count + 1 if operation == self._operation else 1
         self._operation = operation
         return self._exit_count >= MAX_EXIT_COUNT

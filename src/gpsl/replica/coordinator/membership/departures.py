@@ -41,8 +41,9 @@ class Membership:
         self.timers = ClientTimers(now, run.timers)
         self.problems: dict[int, str] = {}
         """The last problem of each client that has not completed a window since."""
-        self.guarded_loss: GuardedLoss | None = None
-        self.guarded_clients: list[int] = []
+        clients = list(filter(run.is_present, run.timers.guarded_clients))
+        self.guarded_loss: GuardedLoss | None = check_departures(run, clients)
+        self.guarded_clients = clients if self.guarded_loss else []
         self.boundary_failures: set[tuple[int, int]] = set()
         """Pairs of epoch and client that timed out in that epoch's boundary step. The head draw would
         choose the client again, so it waits for the epoch after."""
@@ -198,6 +199,11 @@ class Membership:
     def reset_timeouts(self, now: float) -> None:
         self.timers = ClientTimers(now)
         self.guarded_loss, self.guarded_clients, self._was_guarded = None, [], False
+
+    def pause_timeouts(self, now: float) -> None:
+        """Call it on each tick of a pause."""
+        self.timers.pause_timers(now, self._run.settings.cluster.departure_timeout_s)
+        self.guarded_loss, self.guarded_clients = None, []
 
     def suspend_timeouts(self, now: float) -> None:
         """Call it on each tick outside the run's hours."""

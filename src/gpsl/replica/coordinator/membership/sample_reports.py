@@ -306,8 +306,7 @@ class SampleReports:
 
     def _is_outage(self, window: Window | None, client: int, event: Burst) -> bool:
         bursts = self._persistent_bursts[client]
-        accepted_count = self._run.accepted_unreadable_counts.get(client, 0)
-        if event.burst_size <= accepted_count or bursts.contains_burst(event):
+        if not event.burst_size or bursts.contains_burst(event):
             return False
         held = self._held.get((client, window.spec.window)) if window else None
         if held is None or held.outage_duration_s < self._timeout_s:

@@ -8,6 +8,8 @@ Rules:
 - No timer runs outside the run's hours, and each continues afterwards. Their end discards the open requests,
   so a client that has replied during them keeps only the part of its wait in which it was silent.
   Rows that it sends again for the same window do not cancel the wait of earlier periods.
+- A pause of the run suspends the timers too. It discards the open requests, so a client's next contact
+  restarts its wait.
 - A failover restarts a timer that the client has reset during the ending term.
 - The next leader inherits any other timer, so failovers cannot postpone a departure for ever. The client
   keeps half of the time that it had left when the ending term began, to reconnect and to start again.
@@ -108,11 +110,16 @@ class ClientTimers:
         """What has been excluded since a client's problem, which it has not overcome yet."""
         self._answered_windows: dict[int, int] = {}
         """The highest window whose rows each client has sent."""
+        self._paused_clients: set[int] = set()
+        """Those whose wait began before a pause of the run, and that have had no contact since."""
         self._begin_term(inherited or RecordTimers())
 
     def record_contact(self, client: int) -> None:
         self._silence.reset_timer(client)
         self._silence.start_times[client] = self._elapsed_s
+        if client in self._paused_clients:
+            self._paused_clients.remove(client)
+            self.record_progress(client)
 
     def record_progress(self, client: int) -> None:
         self._restart_wait(client)
@@ -175,6 +182,12 @@ class ClientTimers:
         self._begin_term(RecordTimers(silent_s, waiting_s))
         self._waits.start_times = dict.fromkeys(awaited_clients, 0.0)
 
+    def pause_timers(self, now: float, timeout_s: float) -> None:
+        """Call it instead of `advance_time` while the run is paused."""
+        self.suspend_timers(now, (), timeout_s)
+        self._paused_clients = {*self._waits.get_all_elapsed_s(self._elapsed_s), *self._excluded_load_s}
+        self.transfers = TransferAttempts()
+
     def advance_time(self, now: float, awaited_clients: Iterable[int] | None, timeout_s: float) -> None:
         """Run the progress timers of `awaited_clients`. None, between two attempts, suspends them."""
         if now - self._last_tick > max(RESTART_PAUSE_FRACTION * timeout_s, MIN_RESTART_PAUSE_S):
@@ -224,15 +237,17 @@ class ClientTimers:
         proposer: Proposer,
         offline_clients: Iterable[int] = (),
         outages: Iterable[tuple[int, int, float]] = (),
+        guarded_clients: Collection[int] = (),
     ) -> None:
         """Keep the timers in the ledger current. One that has been reset is removed at once."""
         run = proposer.proposed.run
         assert run
         is_due = self._elapsed_s >= self._next_record_at
-        if not is_due and run.timers == RecordTimers():
+        if not (is_due or guarded_clients) and run.timers == RecordTimers():
             return
         record = self._build_record(run.settings.cluster.departure_timeout_s)
         record.outages.extend(outages)
+        record.guarded_clients.extend(guarded_clients)
         for client in offline_clients:
             record.silent_s.pop(client, None)
             record.waiting_s.pop(client, None)
@@ -241,7 +256,9 @@ class ClientTimers:
             or run.timers.waiting_s.keys() - record.waiting_s
             or run.timers.excluded_load_s.keys() - record.excluded_load_s
         )
-        if record != run.timers and (is_due or has_reset):
+        if record != run.timers and (
+            is_due or has_reset or record.guarded_clients != run.timers.guarded_clients
+        ):
             proposer.propose(record)
         if is_due:
             self._next_record_at += max(MIN_RECORD_INTERVAL_S, RECORD_INTERVAL_FRACTION * self._elapsed_s)

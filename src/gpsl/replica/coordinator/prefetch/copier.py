@@ -230,6 +230,13 @@ class RowCopier:
             if copy := peer.streams.get(stream.key):
                 self._exclude_blocks(stream, copy.file.key, start, stop)
 
+    def is_fetching_stream(self, key: StreamKey, block_count: int) -> bool:
+        """Return whether fetches are under way, and a peer has the whole stream."""
+        copies = (peer.streams.get(key) for peer in self._peers.values())
+        return bool(self._fetches) and any(
+            IntervalSet(copy.bounds).contains_interval(0, block_count) for copy in copies if copy
+        )
+
     def skip_copied_blocks(self, stream: Stream, start: int) -> int:
         """Return the first block from `start` on that is neither reserved nor available from a peer."""
         while True:

@@ -68,6 +68,8 @@ class Prefetcher:
         self._weights = WeightsCache(run, weight_bytes, leader.environment.read_blob)
         self._feeder = WindowFeeder(run, store, self._weights, leader.environment)
         self.final_weights: RowWeights | None = None
+        self.fetched_clients: set[int] = set()
+        """Those whose rows the oldest unfilled window awaited from a peer or a deletion at the last tick."""
         self._plan: ClientPlans | None = None
         self._planned_state: object = None
         self._prune_count = store.prune_count
@@ -151,12 +153,13 @@ class Prefetcher:
         windows, now = self._list_unfilled_windows(), self._leader.environment.get_time()
         for window in windows:  # A peer may have become a source, or ceased to be one.
             self._due_clients |= window.missing_clients
+        self.fetched_clients = set()
         for client in windows[0].missing_clients if windows else ():
             rows = windows[0].stored_rows
             if rows.has_rows_in_transit(client) and not self._uploads.owes_blocks(
                 client, rows.list_runs(client)
             ):
-                # The window waits for a peer or for a deletion, and not for the client.
+                self.fetched_clients.add(client)
                 self._leader.membership.timers.exclude_wait(client, now - self._tick_time)
         self._tick_time = now
 

@@ -78,7 +78,8 @@ class UploadScheduler:
         """Of the weights that each gateway was sent last."""
 
     def begin_session(self, client: int) -> None:
-        self._states.pop(client, None)
+        """The gateway may have passed an earlier request to this session, so the open transfers stay."""
+        self._states[client] = _Session(transfers=self._states[client].transfers)
 
     def owes_blocks(self, client: int, runs: Iterable[BlockRun]) -> bool:
         """Return whether `client` has a session with an open request for one of these blocks."""

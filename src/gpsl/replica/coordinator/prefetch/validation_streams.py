@@ -1,5 +1,7 @@
 """How the row store holds a client's validation replies, and how an evaluation reads them."""
 
+from collections.abc import Iterator
+
 import msgspec
 
 from gpsl.ledger.commands import Allocation, ValidationUpload
@@ -8,6 +10,7 @@ from gpsl.ledger.run_state import RunState
 from gpsl.ledger.sample_results import KEY_BYTES
 from gpsl.protocol.client_messages import ValidationReply
 from gpsl.replica.coordinator.environment import Environment
+from gpsl.replica.coordinator.prefetch.copier import RowCopier
 from gpsl.replica.coordinator.prefetch.store import RowStore
 from gpsl.replica.coordinator.prefetch.streams import Stream, build_stream_key, get_list_id
 from gpsl.replica.messages.row_blocks import OVERHEAD_BYTES, get_block_format
@@ -65,26 +68,28 @@ def covers_allocation(upload: ValidationUpload, allocation: Allocation, later_ep
 class ValidationReader:
     """Answers validation requests from the row store, in place of their clients."""
 
-    def __init__(self, run: RunState, store: RowStore, environment: Environment) -> None:
+    def __init__(self, run: RunState, store: RowStore, copier: RowCopier, environment: Environment) -> None:
         self._run = run
         self._store = store
+        self._copier = copier
         self._environment = environment
         self._reads: dict[int, tuple[int, Stream]] = {}
         """The evaluation id and the stream of each unanswered `ReadPlaintext`."""
 
     def find_upload(self, client: int, weights_digest: bytes) -> ValidationUpload | None:
         """Return the newest complete upload that is valid for these weights and for the current epoch."""
-        epoch = self._run.epoch
-        allocation = epoch.get_allocation(client) if epoch else None
-        for upload in reversed(self._run.validation_uploads.get(client, ())):
-            if (
-                allocation
-                and covers_allocation(upload, allocation, later_epoch_count=1)
-                and upload.weights_digest == weights_digest
-                and find_complete_stream(self._store, client, upload)
-            ):
-                return upload
-        return None
+        uploads = self._iterate_valid_uploads(client, weights_digest)
+        return next((upload for upload in uploads if find_complete_stream(self._store, client, upload)), None)
+
+    def is_fetching_upload(self, client: int, weights_digest: bytes) -> bool:
+        """Return whether a valid upload is on its way from another replica."""
+        return any(
+            self._copier.is_fetching_stream(
+                build_stream_key(client, upload.allocation, upload.weights_id),
+                self._store.block_format.count_blocks(upload.allocation.sample_count),
+            )
+            for upload in self._iterate_valid_uploads(client, weights_digest)
+        )
 
     def request_reply(
         self, client: int, upload: ValidationUpload, evaluation_id: int, first_row: int
@@ -109,3 +114,14 @@ class ValidationReader:
         reply = msgspec.msgpack.decode(data, type=ValidationReply)
         reply.evaluation_id = evaluation_id
         return stream.key.client, reply
+
+    def _iterate_valid_uploads(self, client: int, weights_digest: bytes) -> Iterator[ValidationUpload]:
+        """Yield the newest first."""
+        allocation = self._run.epoch.get_allocation(client) if self._run.epoch else None
+        for upload in reversed(self._run.validation_uploads.get(client, ())):
+            if (
+                allocation
+                and covers_allocation(upload, allocation, later_epoch_count=1)
+                and upload.weights_digest == weights_digest
+            ):
+                yield upload

@@ -99,11 +99,12 @@ class ValidationUploader:
             attempt = _Attempt(key, get_heartbeat_interval_s(run.settings.cluster.departure_timeout_s))
         elif client in self._uploads or self._environment.get_time() < attempt.retry_time:
             return True
-        is_repeated = attempt.burst_size and attempt.retry_delay_s < MAX_RETRY_DELAY_S
-        if not is_repeated and any(
+        if not any(
             covers_allocation(entry, last_allocation) and entry.weights_id == weights.weights_id
             for entry in self._list_complete_entries(client)
         ):
+            attempt.burst_size = 0  # No stored upload is better than the next one.
+        elif not attempt.burst_size or attempt.retry_delay_s >= MAX_RETRY_DELAY_S:
             self._problems.pop(client, None)
             return True
         requests = ValidationRequests(
