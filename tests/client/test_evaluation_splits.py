@@ -162,10 +162,26 @@ def test_export_of_an_earlier_lost_run_is_judged_by_that_run(tmp_path):
     assert evaluate_weights(clinic, build_split(100), 0) == list(range(100, 120))
 
 
-@pytest.mark.xfail(strict=True, reason="after a state loss, a client gets only one run's summary")
-def test_unknown_weights_skip_the_samples_of_all_lost_runs(tmp_path):
+@pytest.mark.parametrize("continues_run", [False, True])
+def test_unknown_weights_skip_the_samples_of_all_lost_runs(tmp_path, continues_run):
     clinic = lose_two_runs(tmp_path)
+    if continues_run:
+        assert clinic.run_epoch() == list(range(120, 140))
+        clinic.replace_host()
     assert evaluate_weights(clinic, build_split(120)) == []
+
+
+@pytest.mark.parametrize("second_training", [range(50), range(10, 50), range(39)])
+def test_unknown_weights_keep_the_samples_that_no_lost_run_has_trained(tmp_path, second_training):
+    clinic, untrained = Clinic(tmp_path), list(range(100, 400))
+    clinic.run_epoch(NumberedSamples(range(40), True), NumberedSamples(untrained, True))
+    clinic.start_run()
+    moved = [] if 39 in second_training else [39]
+    split = NumberedSamples(second_training, True), NumberedSamples(moved + untrained, True)
+    assert clinic.run_epoch(*split) == moved + untrained and len(clinic.summary) <= 1024
+    clinic.replace_host()
+    numbers = evaluate_weights(clinic, split)
+    assert 39 not in numbers and len(numbers) >= (285 if moved else 300)
 
 
 def test_pixels_count_only_for_the_lineage(tmp_path):

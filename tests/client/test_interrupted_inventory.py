@@ -24,9 +24,9 @@ from gpsl.errors import DataError
 from gpsl.model.task import Task
 from gpsl.protocol import client_messages as wire
 from gpsl.protocol.validation_skips import describe_skips
-from tests.client.test_sample_identity import NumberedSamples, open_epoch
+from tests.client.test_sample_identity import NumberedSamples, get_numbers, open_epoch
 from tests.client.test_sample_order import delete_state
-from tests.client.test_worker import start_worker
+from tests.client.test_worker import WEIGHTS, create_work, finish_job, start_worker
 
 ROW_COUNT, LOADS_PER_PERIOD = 2000, 900
 
@@ -121,6 +121,25 @@ def test_row_that_changed_during_the_first_interruption_is_hashed_again(tmp_path
     delete_state(tmp_path)
     site.restart_worker()
     site.worker.check_allocation(allocation)
+
+
+@pytest.mark.parametrize("interruption_count", [0, 2])
+def test_row_that_changed_after_its_hashing_is_not_validated_once_it_has_trained(
+    tmp_path, interruption_count
+):
+    site = Site(tmp_path)
+    assert not any(site.run_period() for _ in range(interruption_count))
+    allocation = None if interruption_count else site.run_period(float("inf"))
+    site.numbers[104] = -3
+    site.worker._epochs.discard_epoch(0)
+    allocation = allocation or site.run_period(float("inf"))
+    site.remaining_loads = float("inf")
+    assert -3 in get_numbers(finish_job(site.worker.run_forward(create_work(allocation, range(ROW_COUNT)))))
+    context = wire.SplitContext(ROW_COUNT, site.worker.split_summary)
+    reply = finish_job(
+        site.worker.run_validation(wire.ValidationRequest(1, 0, WEIGHTS, 0, 70, split_context=context))
+    )
+    assert sorted(get_numbers(reply)) == [*range(-20, -3), -2, -1] and reply.skipped_count == 1
 
 
 @pytest.mark.parametrize("random_row", [0, 1, 31])

@@ -1,10 +1,12 @@
 """An `ImageDataset`'s pixels identify a trained image under any name, wrapper and image size."""
 
+import shutil
+
 import numpy as np
 import pytest
 import torch
 from PIL import Image
-from torch.utils.data import ConcatDataset, Subset
+from torch.utils.data import ConcatDataset, Dataset, Subset
 
 from gpsl.client.datasets import sample_keys
 from gpsl.client.state_file import StateFile
@@ -16,6 +18,7 @@ from gpsl.ledger.commands import InvalidatedWindowRange
 from tests.cli.image_task import IMAGE_SIZE
 from tests.client.split_clinic import Clinic
 from tests.client.test_sample_identity import Augmented
+from tests.client.test_worker import create_work, finish_job
 
 
 class NumberedImages(ImageDataset):
@@ -196,11 +199,64 @@ def test_moved_image_is_skipped_if_its_digest_is_corrupt(tmp_path):
     assert clinic.run_epoch(NumberedImages(tmp_path / "a", range(9)), validation) == []
 
 
-@pytest.mark.xfail(strict=True, reason="nothing else records that the file has existed")
-def test_copies_are_skipped_after_a_stopped_client_has_lost_its_digests(tmp_path):
+@pytest.mark.parametrize("trains_again", [False, True])
+def test_copies_are_skipped_after_a_stopped_client_has_lost_its_digests(tmp_path, trains_again):
     clinic = Clinic(tmp_path)
     clinic.open_epoch(NumberedImages(tmp_path / "a", range(10)), NumberedImages(tmp_path / "b", range(8, 12)))
     clinic.commit_step()
     next((clinic.state_directory / TRAINED_IMAGES_DIRECTORY_NAME).iterdir()).unlink()
+    clinic.restart_client()
+    if trains_again:
+        finish_job(clinic.worker.run_forward(create_work(clinic.allocation, [0])))
+    assert clinic.run_evaluation() == [10, 11]
+
+
+class CachedImages(NumberedImages):
+    def __init__(self, *arguments, is_preloaded, **options):
+        super().__init__(*arguments, **options)
+        self.cache = {}
+        for index in range(len(self) * is_preloaded):
+            self[index]
+
+    def __getitem__(self, index):
+        if index not in self.cache:
+            self.cache[index] = super().__getitem__(index)
+        return self.cache[index]
+
+
+@pytest.mark.parametrize("image_size", [IMAGE_SIZE, IMAGE_SIZE + 4])
+@pytest.mark.parametrize("is_preloaded", [False, True])
+def test_copies_are_skipped_behind_a_caching_subclass(tmp_path, is_preloaded, image_size):
+    training = CachedImages(tmp_path / "a", range(30), is_preloaded=is_preloaded, image_size=image_size)
+    validation = CachedImages(tmp_path / "b", range(10, 40), "copy-{}.png", is_preloaded=is_preloaded)
+    clinic = Clinic(tmp_path)
+    for _ in range(2):
+        assert clinic.run_epoch(Subset(training, range(5, 25)), validation) == list(range(25, 40))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the cached samples no longer name their files")
+def test_copies_are_skipped_behind_a_caching_wrapper(tmp_path):
+    class PreloadedSamples(Dataset):
+        def __init__(self, dataset):
+            self.dataset, self.samples = dataset, [dataset[index] for index in range(len(dataset))]
+
+        def __len__(self):
+            return len(self.samples)
+
+        def __getitem__(self, index):
+            return self.samples[index]
+
+    training = PreloadedSamples(NumberedImages(tmp_path / "a", range(10)))
+    assert Clinic(tmp_path).run_epoch(training, NumberedImages(tmp_path / "b", range(8, 12))) == [10, 11]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing shows that the digests are outdated")
+def test_copies_are_skipped_after_a_restore_of_a_backup_of_the_same_epoch(tmp_path):
+    clinic = Clinic(tmp_path)
+    clinic.open_epoch(NumberedImages(tmp_path / "a", range(10)), NumberedImages(tmp_path / "b", range(8, 12)))
+    shutil.copytree(clinic.state_directory, tmp_path / "backup")
+    clinic.commit_step()
+    shutil.rmtree(clinic.state_directory)
+    (tmp_path / "backup").rename(clinic.state_directory)
     clinic.restart_client()
     assert clinic.run_evaluation() == [10, 11]

@@ -16,7 +16,7 @@ from gpsl.data.labels import read_labels
 from gpsl.data.labels_file import LabelsFile, open_labels_file
 from gpsl.data.patients import ImagePatients
 from gpsl.data.pixel_cache import load_cached_pixels
-from gpsl.data.pixel_digests import report_pixels
+from gpsl.data.pixel_digests import report_cached_pixels, report_pixels
 from gpsl.data.prefetch import Prefetcher
 from gpsl.errors import ConfigurationError
 
@@ -126,9 +126,18 @@ class ImageDataset(Dataset[tuple[torch.Tensor, torch.Tensor]]):
         if self._is_removed(index):
             raise UnreadableImageError(f"the labels file no longer lists {self._get_path(index)}")
         pixels = load_cached_pixels((id(self), int(index)), lambda: self._take_pixels(index))
-        report_pixels(pixels, lambda height, width: load_image(self._get_path(index), height, width))
+        path = self._get_path(index)
+        report_pixels(pixels, functools.partial(load_image, path), str(path) if self.stores_samples else None)
         image = torch.from_numpy(pixels).unsqueeze(0)
         return image if self.transform is None else self.transform(image), self.labels[index].float()
+
+    def report_cached_images(self, indices: Iterable[int]) -> None:
+        """Report the pixels of `indices`, which a subclass has returned without decoding them again."""
+        if self.stores_samples and len(self) == len(self.sample_ids):
+            for path in map(self._get_path, indices):
+                report_cached_pixels(
+                    str(path), (self.height, self.width), functools.partial(load_image, path)
+                )
 
     def get_sample_versions(self, indices: Iterable[int]) -> bytes:
         """Return a value that changes with the labels or the file of any of `indices`. It decodes nothing."""

@@ -10,8 +10,10 @@ import torch
 from torch.utils._pytree import tree_map_only
 from torch.utils.data import Dataset, Subset, TensorDataset, default_collate
 
+from gpsl.client.datasets.dataset_layers import iterate_base_datasets, iterate_base_rows
 from gpsl.client.datasets.interruption import INTERRUPTION_CHECK
 from gpsl.client.passes.engine import ClientEngine
+from gpsl.data.pixel_digests import count_reported_images
 from gpsl.errors import TaskError
 from gpsl.model.loading import convert_task_errors, describe_exception
 from gpsl.model.private_generators import PrivateGenerators
@@ -66,6 +68,7 @@ class RowReader:
         if check_interruption := INTERRUPTION_CHECK.get():
             check_interruption()
         self._seed_generators(keys)
+        image_count = count_reported_images() or 0
         try:
             with self.engine.server_values.watch_sample_load():
                 batch = self._load_batch(rows)
@@ -75,6 +78,8 @@ class RowReader:
             raise TaskError(
                 "a dataset item must be a pair (input, label) whose label is a number or a tensor"
             )
+        if (count := count_reported_images()) is not None and count - image_count < len(rows):
+            self._report_cached_images(rows)
         return batch[0], batch[1]
 
     def encode_random_states(self) -> bytes:
@@ -93,6 +98,13 @@ class RowReader:
         keys = (self.engine.training.seed, "dataset", *keys)
         seed_generators(self.engine.device, *keys, shares_seed=shares_seed)
         seed(*keys)
+
+    def _report_cached_images(self, rows: Array) -> None:
+        """A subclass of `ImageDataset` that caches its samples decodes, and so reports, each only once."""
+        if any(hasattr(type(base), "report_cached_images") for base in iterate_base_datasets(self.dataset)):
+            for base, base_rows in iterate_base_rows(self.dataset, rows):
+                if hasattr(type(base), "report_cached_images"):
+                    base.report_cached_images(base_rows.tolist())
 
     def _load_batch(self, rows: Array) -> Any:
         dataset = self.dataset

@@ -58,7 +58,7 @@ class SplitHistory(msgspec.Struct, frozen=True):
         keys = listing.validation.keys
         unlisted = np.setdiff1d(np.concatenate([history._admitted["key"] for history in histories]), keys)
         masks = [
-            np.append(history._find_admissible(listing), history._find_still_admitted(unlisted, listing))
+            np.append(history.find_admissible(listing), history._find_still_admitted(unlisted, listing))
             for history in histories
         ]
         trained = np.concatenate([history._trained for history in histories])
@@ -92,7 +92,7 @@ class SplitHistory(msgspec.Struct, frozen=True):
 
     def add_listing(self, listing: SplitListing, step: int) -> Self:
         generation, keys, groups = len(self.steps), listing.validation.keys, listing.training_groups
-        is_admitted = self._find_admissible(listing) & ~listing.is_overlapping
+        is_admitted = self.find_admissible(listing) & ~listing.is_overlapping
         history = replace(
             self,
             steps=(*self.steps, step),
@@ -115,6 +115,11 @@ class SplitHistory(msgspec.Struct, frozen=True):
         # After a restore of the replicas, a later generation may have a lower step.
         generation = max((index for index, first in enumerate(self.steps) if first < step), default=-1)
         return np.isin(keys, self._admitted["key"][self._admitted["generation"] >= generation])
+
+    def find_unlisted_admissions(self, used_keys: Array) -> Array:
+        """Return the admitted ones of `used_keys` that no generation has as a training key."""
+        keys = self._admitted["key"][find_members(self._admitted["key"], used_keys)]
+        return keys[~find_members(keys, self._trained["key"])] if len(keys) else keys
 
     def has_listed(self, keys: Array) -> bool:
         return bool(np.isin(keys, np.frombuffer(self.encoded_listed_keys, "<u8")).all())
@@ -159,7 +164,7 @@ class SplitHistory(msgspec.Struct, frozen=True):
         groups = np.union1d(self._trained_groups, listing.validation_groups[is_trained])
         return replace(self, encoded_admitted=admitted.tobytes(), encoded_groups=groups.tobytes())
 
-    def _find_admissible(self, listing: SplitListing) -> Array:
+    def find_admissible(self, listing: SplitListing) -> Array:
         """Return the mask of the validation rows of `listing` that no generation so far has trained on."""
         is_admissible = self._find_untrained(listing.validation, listing.training)
         is_trained = find_members(listing.training.keys, self._trained["key"])
@@ -171,7 +176,7 @@ class SplitHistory(msgspec.Struct, frozen=True):
         return is_admissible
 
     def _find_still_admitted(self, keys: Array, listing: SplitListing) -> Array:
-        """Like `_find_admissible`, for `keys` that `listing` lacks, so that their groups are unknown."""
+        """Like `find_admissible`, for `keys` that `listing` lacks, so that their groups are unknown."""
         is_untrained = self._find_untrained(SampleIds.from_keys(keys), listing.training)
         return is_untrained & self.find_admitted(keys, math.inf) if self.encoded_groups else is_untrained
 

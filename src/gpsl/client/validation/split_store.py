@@ -26,6 +26,7 @@ from gpsl.client.datasets.sample_search import compute_input_digests
 from gpsl.client.records import read_invalidated_ranges, read_previous_run_ids
 from gpsl.client.state_file import StateFile, StateFileError
 from gpsl.client.validation.former_splits import FORMER_SPLITS_DIRECTORY_NAME, FormerSplit, read_former_split
+from gpsl.client.validation.key_sets import find_members
 from gpsl.client.validation.lineage import Lineage, RunOrigin, find_lineage
 from gpsl.client.validation.split_history import SplitHistory
 from gpsl.client.validation.split_listing import (
@@ -38,6 +39,7 @@ from gpsl.client.validation.split_listing import (
 )
 from gpsl.client.validation.split_summary import SplitSummary
 from gpsl.client.validation.trained_images import TRAINED_IMAGES_DIRECTORY_NAME, TrainedImages
+from gpsl.client.validation.used_inputs import read_used_input_keys
 from gpsl.data.pixel_digests import ImageSize, PixelCollector
 from gpsl.errors import DataError
 from gpsl.model.loading import convert_task_errors
@@ -83,6 +85,10 @@ class _RunFile(msgspec.Struct, frozen=True):
     has_indexed_parts: bool = False
     list_digest: bytes = b""
     """Of the sample list of the last inventory, until an allocation shows that it has committed."""
+    earlier_run_keys: frozenset[int] | None = None
+    """The validation keys that earlier runs may have trained. None if `versions` have all their samples."""
+    has_images_file: bool = False
+    """Whether `TrainedImages` has created the run's file, so that its absence is a loss."""
 
 
 class SplitStore:
@@ -105,6 +111,8 @@ class SplitStore:
         """Whether a stored history has determined the flags of `source`."""
         with contextlib.suppress(StateFileError):  # `load_training_dataset` reports it.
             self._restore_split_rules()
+            if self._read_file().has_images_file:
+                self.trained_images.expect_file()
 
     def load_training_dataset(self, epoch: int) -> Dataset[Any]:
         self._restore_split_rules()
@@ -171,6 +179,14 @@ class SplitStore:
         fields = SplitSummary.from_history(
             self._run_id, history, listing, self._salt, stored.copied_keys, step
         )
+        if (earlier_keys := self._find_earlier_run_keys(stored, base, listing, context)) is not None:
+            fields = replace(fields, has_other_training=True)
+            if history.find_admitted(np.fromiter(earlier_keys, np.uint64), step).any():
+                omitted_keys = stored.copied_keys | earlier_keys
+                other = SplitSummary.from_history(
+                    self._run_id, history, listing, self._salt, omitted_keys, step
+                )
+                fields = replace(fields, all_runs_buckets=other.buckets)
         rules = {
             "has_former_split": self._source.has_former_split,
             "has_indexed_parts": self._source.has_indexed_parts,
@@ -182,7 +198,11 @@ class SplitStore:
         digests = (*base.summary_digests, _hash_summary(summary))
         versions = replace(base, history=history, summary_digests=digests), base
         sources = self.list_source_runs(context)
+        has_images = stored.has_images_file or bool((listing.training.formats > INPUT_FORMAT).any())
+        if has_images and not stored.has_images_file:
+            self.trained_images.create_file()
         stored = _RunFile(2, versions, epoch, is_random, stored.copied_keys, is_evaluation, sources)
+        stored = replace(stored, earlier_run_keys=earlier_keys, has_images_file=has_images)
         self._write_file(replace(stored, list_digest=list_digest, **rules))
         if description := describe_skips(summary, self._run_id):
             logger.warning("from epoch %d, this client %s", epoch, description)
@@ -222,6 +242,10 @@ class SplitStore:
     def find_history(self, context: SplitContext) -> SplitHistory | None:
         version = self._find_version(context)
         return version.history if version else None
+
+    def find_unlisted_uses(self, history: SplitHistory) -> Array:
+        """Return the admitted inputs that training has loaded, from rows that changed after their hashing."""
+        return history.find_unlisted_admissions(read_used_input_keys(self._state_directory, self._run_name))
 
     def build_current_history(self, validation: Dataset[Any], context: SplitContext) -> SplitHistory:
         """Extend the history by the data as it is now, without storing that: no step trains on it."""
@@ -314,6 +338,37 @@ class SplitStore:
                 histories.append(self._add_past_admissions(name, version, listing))
         return _Version(SplitHistory.from_earlier_runs(histories, listing))
 
+    def _find_earlier_run_keys(
+        self, stored: _RunFile, base: _Version, listing: SplitListing, context: SplitContext
+    ) -> frozenset[int] | None:
+        """Return `_RunFile.earlier_run_keys`. After a state loss, only the last run's summary is available.
+
+        The earlier histories are read at the first inventory, and at the first with validation samples.
+        """
+        keys, lost = listing.validation.keys, base.lost_summary
+        has_listed = any(version.history.kind for version in stored.versions)
+        if not self._source.has_validation or (stored.versions and (has_listed or not len(keys))):
+            return stored.earlier_run_keys
+        if lost and lost.has_other_training:
+            admitted_keys = lost.restrict_to_all_runs().find_admitted_keys(listing, self._salt)
+            return frozenset(keys[~find_members(keys, admitted_keys)].tolist())
+        if self._source.engine.settings.is_evaluation or (context.has_initial_weights and base.has_inherited):
+            return None
+        masks, digests = [], set()
+        for path in (self._state_directory / SPLIT_HISTORIES_DIRECTORY_NAME).glob("*"):
+            if path.name.isalnum() and path.name != self._run_name:
+                with contextlib.suppress(StateFileError), self._source.report_duration():
+                    other = self._read_file(path.name)
+                    for version in () if other.is_evaluation else other.versions[:1]:
+                        history = version.history
+                        digest = hashlib.sha256(
+                            history.encoded_trained
+                        ).digest()  # Most runs have equal data.
+                        if digest not in digests and not history.has_only_grown(listing.training):
+                            masks.append(~history.find_admissible(listing))
+                        digests.add(digest)
+        return frozenset(keys[np.any(masks, axis=0)].tolist()) if masks else None
+
     def _save_lost_summary(self, context: SplitContext) -> None:
         """Keep that of an earlier run whose history is lost, because this run's summary replaces it."""
         summary = self._decode_summary(context)
@@ -360,6 +415,8 @@ class SplitStore:
         """Begin a run's history from the ledger's summary, or from the file of an earlier release."""
         summary = self._decode_summary(context)
         if summary and summary.run_id.hex() == run_name:
+            if summary.run_id not in (self._run_id, self._source.engine.settings.weights_run_id):
+                summary = summary.restrict_to_all_runs()
             training = listing.training if summary.has_training_keys(listing) else None
             digests = (_hash_summary(context.summary),)
             version = _Version(SplitHistory.from_unknown_past(training), digests, summary)

@@ -13,6 +13,7 @@ from collections.abc import Collection
 from typing import Self
 
 import numpy as np
+from msgspec.structs import replace
 
 from gpsl.client.datasets.row_reader import RowReader
 from gpsl.client.datasets.sample_keys import UNREADABLE_KEY
@@ -43,6 +44,10 @@ class SplitSummary(SummaryHeader, frozen=True):
     has_former_split: bool = True
     has_indexed_parts: bool = False
     """This and the previous field are the flags of `DatasetSource`."""
+    has_other_training: bool = False
+    """Whether an earlier run has trained on a sample that this run's history lacks."""
+    all_runs_buckets: bytes | None = None
+    """`buckets` without the keys that such a run may have trained on. None if there are none."""
 
     @classmethod
     def from_history(
@@ -74,6 +79,13 @@ class SplitSummary(SummaryHeader, frozen=True):
             _hash_buckets(admitted_keys, salt, count),
             _hash_buckets(admitted_keys, _derive_input_salt(listing.validation_reader, keys), large_count),
         )
+
+    def restrict_to_all_runs(self) -> Self:
+        """Return the summary for weights that any earlier run may have trained."""
+        summary = replace(self, training_digest=b"") if self.has_other_training else self
+        if self.all_runs_buckets is None:
+            return summary
+        return replace(summary, buckets=self.all_runs_buckets, large_buckets=b"")
 
     def has_training_keys(self, listing: SplitListing) -> bool:
         """Return whether `listing` has exactly the samples that may have been trained on."""

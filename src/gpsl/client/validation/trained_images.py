@@ -4,7 +4,7 @@ Each run has a file of `_Record`s in MessagePack, framed by `gpsl.storage.record
 the reply with its images is sent. The digests never leave the client.
 
 After a state loss, each training sample's key counts as lost until a record has its digest again.
-So it does after a *gap*: the rest of a file from a corrupt record on, or a file that was deleted while open.
+So it does after a *gap*: the rest of a file from a corrupt record on, or a file that was deleted.
 Format 1 lacks the last two fields of a record.
 """
 
@@ -60,8 +60,17 @@ class TrainedImages:
         self._is_synced = is_synced
         self._first_steps: dict[int, int] | None = None
         """The lowest `completed_steps` of each digest in the file. None until the file has been checked."""
+        self._has_had_file = False
         self.lost_keys = _replay_lost_keys(_read_records(self._path))
         """Of the samples that may have been trained on, and whose digests are not in the file."""
+
+    def create_file(self) -> None:
+        self._append_record(_Record(2, 0, -1, {}))
+        self.expect_file()
+
+    def expect_file(self) -> None:
+        """From now on, a missing file is a gap. It may have been deleted while the client was stopped."""
+        self._has_had_file = True
 
     def add_images(self, digests: dict[int, ImageSize], attempt: int, completed_steps: int) -> None:
         """Store the `digests` of a window, unless an earlier window has had them."""
@@ -89,7 +98,7 @@ class TrainedImages:
 
     def find_gaps(self, source_names: Iterable[str]) -> frozenset[bytes]:
         """Return the ids of the gaps in this run and the runs `source_names` that no lost keys stand for."""
-        if self._first_steps and not self._path.exists():
+        if (self._first_steps or self._has_had_file) and not self._path.exists():
             self._first_steps = self._open_file(is_deleted=True)
         records = [*_read_records(self._path), *self._read_other_records(source_names)]
         gap_ids = frozenset(record.gap_id for record in records if record.gap_id)
@@ -111,7 +120,9 @@ class TrainedImages:
         digests, completed_steps = record.digests, record.completed_steps
         first_steps, self._first_steps = self._first_steps, None
         if first_steps is None or not self._path.exists():
-            first_steps = self._open_file(is_deleted=bool(first_steps))
+            first_steps = self._open_file(
+                is_deleted=bool(first_steps or self._has_had_file) and not self._path.exists()
+            )
         known_step = completed_steps - bool(record.uploaded_ranks)  # An epoch uses its chunks in any order.
         added = {d: size for d, size in digests.items() if first_steps.get(d, 2**63) > known_step}
         if added or record.replaced_gap_ids or record.lost_keys or record.restored_keys:

@@ -87,6 +87,8 @@ class ValidationFilter:
             self._set_history(self._history)
         keys = compute_row_keys(self._loader, rows)[0][:, 0] if self._id_keys is None else self._id_keys[rows]
         is_admitted, is_readable = self._history.find_admitted(keys, self.step), keys != UNREADABLE_KEY
+        if self._history.kind == "inputs":
+            is_admitted &= ~np.isin(keys, self._unlisted_uses)
         if not (self._is_history_current or self._history.has_listed(keys[is_readable & ~is_admitted])):
             self._set_history(None)
             return self.partition_rows(rows)
@@ -99,6 +101,11 @@ class ValidationFilter:
         if self._id_keys is not None:
             self._store.record_copies(self._id_keys[copies].tolist())
         return copies
+
+    @functools.cached_property
+    def _unlisted_uses(self) -> Array:
+        assert self._history
+        return self._store.find_unlisted_uses(self._history)
 
     def _has_used_rank(self, epoch: int, start_rank: int, stop_rank: int) -> bool:
         """Return whether a step may have used one of these ranks. An early upload alone must skip nothing."""
@@ -128,5 +135,7 @@ class ValidationFilter:
             return self._set_history(None)
         self._history = None if history.kind == "declaration" else history
         self._id_keys = ids.keys if ids else None
+        if is_current:
+            vars(self).pop("_unlisted_uses", None)
         self._is_history_current |= is_current
         self._call_count = self._source.call_count

@@ -1,0 +1,18 @@
+# After a state loss, unknown weights were judged by the last run alone
+
+Case `unknown_weights_after_state_loss`. Found by a review of the manual.
+
+**Symptom.** A second run validated on samples that the first had trained. After a state loss, a run from the first one's weights validated on them too.
+
+**Cause.** The client gets one summary from the ledger, and that covered only its own run.
+
+**Fix.** A run's first inventory compares the earlier histories with its training data. If one has another sample, the summary says so, and has a second set of bucket digests without the validation samples that such a run may have trained on.
+Weights other than that run's export use the second set, and admit no new sample.
+
+**Rejected.** Sending the summaries of all runs: ordinary growth changes every bucket of an older one, so all samples would be skipped.
+
+**Limit.** A run that was itself lost is not compared, so a second state loss forgets it. A client of 0.5.0 writes no such summary.
+
+**Test.** `test_unknown_weights_skip_the_samples_of_all_lost_runs` and `test_unknown_weights_keep_the_samples_that_no_lost_run_has_trained`.
+
+**Cost.** Each run reads the earlier histories once. A summary has up to 256 more bytes, and each omitted sample costs its bucket. Not measured.
