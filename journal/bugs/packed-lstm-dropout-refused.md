@@ -7,8 +7,8 @@ Case `packed_lstm_dropout_refused`, found by an independent test of Tasks.
 **Cause.** Their lengths decide which random numbers a sample's mask gets.
 
 **Fix.** A failed comparison is repeated without the noise of PyTorch's own `Dropout`, recurrent and `RReLU` layers.
-Functional dropout on packed data is still refused.
+`functional.dropout` then gets one mask for all rows too, as the `Dropout` layer does.
 
-**Test.** tests/training/test_output_shapes.py.
+**Test.** tests/replica/trainer/test_output_shapes.py, and `test_functional_dropout_of_packed_values_is_no_mixing`.
 
 **Cost.** Two more passes for each failed comparison.

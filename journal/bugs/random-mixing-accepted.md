@@ -13,3 +13,10 @@ Only a pass's first 64 draws move, so that rejection sampling ends. A gate on `r
 Checking every training pass was rejected, because it doubles the forward passes of any model with dropout.
 
 Test: `test_layer_that_mixes_once_in_a_thousand_passes_is_refused`. Cost: 48 more passes if the model calls those functions, and 2 for another random model.
+
+## Other functions
+
+Cases `integer_gate` and `bernoulli_gate`, found by a review of the manual. The probes now also move `randint`, `randrange`, `choice`, `binomial`, `bernoulli`, `uniform_`, `rand_like` and a private `random.Random`.
+A gate on an integer in the middle of its range, or on a private NumPy generator, still gets only the 48 states.
+
+Test: tests/client/test_random_layers.py. Cost: 48 more passes for a model with stochastic depth. The checks of a small ViT took 0.83 s of CPU instead of 0.72, in one run each.

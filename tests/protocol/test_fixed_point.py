@@ -6,6 +6,7 @@ import pytest
 import scipy.stats
 
 from gpsl.errors import GpslError
+from gpsl.ledger.layout import Layout, RowType
 from gpsl.protocol import fixed_point
 from gpsl.protocol.fixed_point import (
     UNUSED_MARKER,
@@ -122,3 +123,22 @@ def test_native_encoding_has_the_bits_of_numpy(word_bytes, monkeypatch):
     )
     with pytest.raises(fixed_point.NonFiniteGradientError):
         encode_gradient(np.full(sum(sizes), np.nan, np.float32).data, gradient_format)
+
+
+@pytest.mark.parametrize(
+    ("activation_dtype", "compute_dtype"),
+    [
+        ("float32", "float32"),
+        ("bfloat16", "bfloat16"),
+        pytest.param(
+            "bfloat16",
+            "float32",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="32-bit words are too coarse"),
+        ),
+    ],
+)
+def test_small_column_of_a_gradient_keeps_the_precision_of_bfloat16(activation_dtype, compute_dtype):
+    layout = Layout(RowType(activation_dtype, (1,)), RowType("int64", ()), compute_dtype)
+    gradient = np.array([1, 1e-7, 1e-8], np.float32)
+    words, gradient_format = fixed_point.encode_sum(gradient.data, GradientFormat.from_layout(layout, (3,)))
+    np.testing.assert_allclose(decode_mean_gradient(words, gradient_format), gradient, rtol=2.0**-9)

@@ -74,7 +74,6 @@ class GradientFormat(msgspec.Struct, frozen=True, array_like=True, cache_hash=Tr
     def from_layout(
         cls, layout: Layout, tensor_sizes: tuple[int, ...], exponents: tuple[int, ...] = ()
     ) -> Self:
-        """Activations of less than 32 bits have rounded the gradient by more than 32-bit words do."""
         word_bytes = get_word_bytes(layout)
         default_exponents = (_RANGES[word_bytes].default_exponent,) * len(tensor_sizes)
         return cls(tensor_sizes, word_bytes, exponents or default_exponents)
@@ -106,7 +105,8 @@ def is_unused_marker(value: float) -> bool:
 
 
 def get_word_bytes(layout: Layout) -> int:
-    return 8 if layout.activation.dtype == "float32" else 4
+    """Only a run that rounds its activations has the shorter words, so it is not reported as exact."""
+    return 8 if layout.activation.dtype == "float32" or layout.is_lossless(has_gradients=True) else 4
 
 
 class InvalidGradientError(GpslError):

@@ -10,6 +10,7 @@ from types import CodeType
 from typing import Any
 
 import torch
+from torch.overrides import TorchFunctionMode
 from torch.utils._pytree import tree_leaves, tree_map_only
 
 from gpsl.client.passes.client_model import build_mutation_error
@@ -102,9 +103,9 @@ def disable_training_mode(modules: Iterable[torch.nn.Module]) -> Iterator[None]:
 
 @contextlib.contextmanager
 def replace_elementwise_noise(model: torch.nn.Module, is_inverted: bool) -> Iterator[None]:
-    """Give each `Dropout` one mask for all rows, or its inverse, and disable the other layers' noise."""
+    """Give each dropout one mask for all rows, or its inverse, and disable the other layers' noise."""
     layers = [layer for layer in model.modules() if type(layer) in _NOISE_TYPES and layer.training]
-    with disable_training_mode(layers), contextlib.ExitStack() as stack:
+    with disable_training_mode(layers), _FeatureDropout(is_inverted), contextlib.ExitStack() as stack:
         for seed, layer in enumerate(layers):
             if isinstance(layer, torch.nn.Dropout) and layer.p:
                 hook = functools.partial(_mask_features, seed, is_inverted)
@@ -112,10 +113,22 @@ def replace_elementwise_noise(model: torch.nn.Module, is_inverted: bool) -> Iter
         yield
 
 
+class _FeatureDropout(TorchFunctionMode):
+    def __init__(self, is_inverted: bool) -> None:
+        super().__init__()
+        self._is_inverted = is_inverted
+
+    def __torch_function__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        if func is torch.nn.functional.dropout and kwargs["training"] and kwargs["p"]:  # Always keywords.
+            outputs = _mask_features(0, self._is_inverted, None, None, args[0])
+            return args[0].copy_(outputs) if kwargs["inplace"] else outputs
+        return func(*args, **(kwargs or {}))
+
+
 def _mask_features(seed: int, is_inverted: bool, _layer: object, _inputs: object, outputs: Any) -> Any:
     shape = outputs.shape[-1:] if outputs.ndim > 1 else ()
-    values = torch.rand(shape, generator=torch.Generator().manual_seed(seed), device="cpu")
-    return outputs * ((values < 0.5) != is_inverted).to(outputs.device)
+    values = torch.empty(shape, device="cpu").normal_(generator=torch.Generator().manual_seed(seed))
+    return outputs * ((values < 0) != is_inverted).to(outputs.device)
 
 
 def check_gradient_hooks(model: torch.nn.Module) -> None:

@@ -65,7 +65,7 @@ class ModelChecker:
         pairs = [pair for pair in (other_inputs, *further_pairs) if has_row_count(pair, 2)]
         self._pair = pair = next(filter(_has_different_samples, pairs), pairs[0] if pairs else None)
         with self._probe.undo_passes():
-            check_repeatability(self._module, self._run_probe, inputs)
+            self._check_repeatability(inputs)
             run_pass = functools.partial(self._model.run_pass, self._weights)
             check_auxiliary_losses(self._module, self._model.task, run_pass, inputs)
             with self._perturb_weights(other_inputs) as weights:
@@ -104,6 +104,17 @@ class ModelChecker:
             if input_bytes and is_graph_reusable(self._module, run_pass, run_other_pass):
                 return measure_graph_bytes(self._module, run_pass) / input_bytes
         return 0.0
+
+    def _check_repeatability(self, inputs: Any) -> None:
+        """The first pass may differ if it draws a constant. Training then begins with a warm-up pass."""
+        try:
+            return check_repeatability(self._module, self._run_probe, inputs)
+        except TaskError:
+            if self._is_pure or not has_random_cache(self._probe, self._weights, inputs):
+                raise
+        self._probe.repeats_first_pass, self.warm_up_inputs = True, inputs
+        self._probe.reset_state()
+        check_repeatability(self._module, self._run_probe, inputs)
 
     @contextlib.contextmanager
     def _perturb_weights(self, inputs: Any) -> Iterator[memoryview]:

@@ -45,6 +45,8 @@ class ProbeModel:
         self.model = model
         self._built_state: MutableState | None = None
         self._lookups = _EmbeddingLookups()
+        self.repeats_first_pass = False
+        """Set if a constant that the first pass draws shifts the other random numbers of that pass."""
 
     def record_lookups(self, inputs: Any) -> None:
         """Find the tables that the model passes to `functional.embedding`, for `perturb_weights`."""
@@ -78,6 +80,7 @@ class ProbeModel:
         assert self._built_state
         self._built_state.undo_changes()
         self._built_state.replace_method_caches()
+        self.model.repeats_next_pass = self.repeats_first_pass
 
     @contextlib.contextmanager
     def disable_training_mode(self) -> Iterator[None]:

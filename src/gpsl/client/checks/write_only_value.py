@@ -9,6 +9,7 @@ from typing import Any, NoReturn
 
 MAX_CONDITION_COUNT = 5
 """In one pass. Each combination of their outcomes takes a pass."""
+_STATISTIC_NAMES = ("mean", "median", "std", "var", "min", "max", "sum", "percentile", "quantile")
 _LOG_MODULE_PREFIXES = ("tensorboardX.", "torch.utils.tensorboard.")
 
 
@@ -65,6 +66,12 @@ class WriteOnlyValue:
     __eq__ = __ne__ = __lt__ = __le__ = __gt__ = __ge__ = _compare
     __contains__ = __iter__ = __len__ = __next__ = _refuse
 
+    def __array_function__(self, function: Any, _: object, arguments: Any, options: dict[str, Any]) -> Any:
+        """A statistic of NumPy is unknown too. Other functions convert this object as they do by default."""
+        if function.__name__ in _STATISTIC_NAMES and "out" not in options:
+            return self
+        return function._implementation(*arguments, **options)
+
     def __bool__(self) -> bool:
         self.is_read = True
         return self._conditions.take_outcome()
@@ -104,7 +111,9 @@ def shadow_conversions(namespaces: Iterable[dict[str, Any]]) -> Iterator[None]:
         json.JSONEncoder.default = encode_object  # type: ignore[method-assign, assignment]
         stack.callback(setattr, json.JSONEncoder, "default", encode_default)
         for namespace in namespaces:
-            for function in (x for x in (len, sum, int, float) if x.__name__ not in namespace):
+            for function in (
+                x for x in (len, sum, min, max, sorted, int, float) if x.__name__ not in namespace
+            ):
                 namespace[function.__name__] = functools.partial(convert, function)
                 stack.callback(namespace.pop, function.__name__, None)
         yield

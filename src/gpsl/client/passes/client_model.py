@@ -30,6 +30,8 @@ class ClientModel:
         """Set for a model that draws a constant in its first pass, which must have one key on all clients."""
         self._warm_clients: set[int] = set()
         """Each simulated client may have its own cache."""
+        self.repeats_next_pass = False
+        """Set by a check, so that a pass on the same inputs draws the model's constants first."""
 
     def run_pass(self, weights: memoryview, inputs: Any, key: ChunkKey | None = (0, 0, 0)) -> torch.Tensor:
         """If `key` is None, the random generators are not seeded."""
@@ -40,6 +42,10 @@ class ClientModel:
         return self.run_loaded_pass(inputs, key)
 
     def run_loaded_pass(self, inputs: Any, key: ChunkKey | None) -> torch.Tensor:
+        if self.repeats_next_pass:
+            self.repeats_next_pass = False
+            with torch.no_grad():
+                self.run_loaded_pass(inputs, (0, 0, 0))
         if self.duplicates_single_row and has_row_count(inputs, 1):
             return self.run_loaded_pass(select_rows(inputs, 1, [0, 0]), key)[:1]
         if key:

@@ -1,0 +1,130 @@
+"""A client half's random numbers neither hide its mixing of samples nor count as mixing."""
+
+import random
+
+import numpy as np
+import pytest
+import torch
+from torch import nn
+from torch.nn import functional
+
+from gpsl.errors import TaskError
+from tests.client import test_client_engine as models
+from tests.client.test_client_engine import INPUTS, Layer
+from tests.client.test_model_values import build_layer
+from tests.training.tasks import FEATURES
+
+start_engine = models.start_engine
+
+RARE_GATES = {
+    "random.randint": lambda _: random.randint(1, 5000) == 1,
+    "random.randrange": lambda _: random.randrange(5000) == 4999,
+    "random.choices": lambda _: random.choices([False, True], [999, 1])[0],
+    "random.Random": lambda layer: layer.python_generator.random() < 0.001,
+    "np.random.randint": lambda _: np.random.randint(5000) == 0,
+    "np.random.binomial": lambda _: np.random.binomial(1, 0.001),
+    "torch.randint": lambda _: torch.randint(5000, ()) == 0,
+    "torch.randint with bounds": lambda _: torch.randint(1, 5000, (1,)) == 4999,
+    "torch.bernoulli": lambda _: torch.bernoulli(torch.tensor(0.001)),
+    "bernoulli_": lambda _: not torch.empty(()).bernoulli_(0.999),
+    "uniform_": lambda _: torch.empty(1).uniform_(0, 1) < 0.001,
+    "rand_like": lambda _: torch.rand_like(torch.zeros(())) > 0.999,
+    "Bernoulli": lambda _: torch.distributions.Bernoulli(0.001).sample(),
+}
+
+
+@pytest.mark.parametrize("name", RARE_GATES)
+def test_rare_branch_that_mixes_samples_is_refused(start_engine, name):
+    attributes = dict(vars(random.Random))
+    with pytest.raises(TaskError, match="other samples"):
+        start_engine(
+            lambda: build_layer(
+                lambda layer, x: x.flip(0) if RARE_GATES[name](layer) else x, python_generator=random.Random()
+            )
+        )
+    assert attributes == dict(vars(random.Random))
+
+
+@pytest.mark.parametrize("name", RARE_GATES)
+def test_rare_branch_within_each_sample_is_accepted(start_engine, name):
+    engine, _ = start_engine(
+        lambda: build_layer(
+            lambda layer, x: x.flip(1) if RARE_GATES[name](layer) else x, python_generator=random.Random()
+        )
+    )
+    assert engine.is_model_checked
+
+
+def drop_packed_values(layer, inputs):
+    """Column-major order gives the first sample's values positions that depend on the second sample."""
+    is_used = inputs.T > 0
+    packed = functional.dropout(inputs.T[is_used], 0.3, layer.training)
+    return inputs.T.contiguous().masked_scatter(is_used, packed).T
+
+
+def swap_dropped_values(layer, inputs):
+    return inputs.where(functional.dropout(torch.ones_like(inputs), 0.3, layer.training) > 0, inputs.flip(0))
+
+
+def test_functional_dropout_of_packed_values_is_no_mixing(start_engine):
+    assert start_engine(lambda: Layer(drop_packed_values))[0].is_model_checked
+
+
+def test_mixing_by_a_functional_dropout_mask_is_refused(start_engine):
+    with pytest.raises(TaskError, match="other samples"):
+        start_engine(lambda: Layer(swap_dropped_values))
+
+
+def scale_by_lazy_constant(layer, inputs):
+    if layer.table is None:
+        layer.table = torch.randn(FEATURES)
+    return inputs * layer.table
+
+
+@pytest.mark.parametrize("index", [0, 1])
+def test_lazily_drawn_constant_beside_dropout_is_equal_on_all_clients(start_engine, index):
+    def build_model():
+        layers = [build_layer(scale_by_lazy_constant, table=None)]
+        layers.insert(index, nn.Dropout(0.3))
+        return nn.Sequential(*layers)
+
+    tables = []
+    for client in (1, 2):
+        engine, _ = start_engine(build_model)
+        engine.run_forward(engine._initial_weights, INPUTS[:client], (client, client, 0))
+        tables.append(engine._model[1 - index].table)
+    assert tables[0].equal(tables[1])
+
+
+LOG_STATISTICS = {
+    "max": lambda x: max(x),
+    "sorted": lambda x: sorted(x)[-1],
+    "np.mean": np.mean,
+    "np.std": lambda x: np.std(x[-9:]),
+}
+
+
+def build_logging_layer(name, scale_inputs):
+    def record_statistic(layer, inputs):
+        layer.history.append(inputs.mean().item())
+        layer.statistic = LOG_STATISTICS[name](layer.history)
+        return scale_inputs(layer, inputs)
+
+    return build_layer(record_statistic, history=[], statistic=0.0)
+
+
+@pytest.mark.parametrize("name", LOG_STATISTICS)
+def test_statistic_of_a_log_is_accepted_only_if_no_output_depends_on_it(start_engine, name):
+    assert start_engine(lambda: build_logging_layer(name, lambda _, x: x))[0].is_model_checked
+    with pytest.raises(TaskError, match="keeps state"):
+        start_engine(lambda: build_logging_layer(name, lambda m, x: 2 * x if m.statistic > 1000 else x))
+
+
+def test_cache_of_the_first_batch_beside_a_drawn_constant_is_refused(start_engine):
+    def subtract_first_mean(layer, inputs):
+        if layer.table is None:
+            layer.table = torch.randn(FEATURES) + inputs.mean(0)
+        return inputs - layer.table
+
+    with pytest.raises(TaskError, match=r"keeps state in .*table"):
+        start_engine(lambda: nn.Sequential(build_layer(subtract_first_mean, table=None), nn.Dropout(0.3)))

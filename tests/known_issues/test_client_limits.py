@@ -1,0 +1,174 @@
+"""Open bugs of the README's known issues, in a client's checks of a Task."""
+
+import datetime
+import functools
+import os
+import random
+import subprocess
+import sys
+
+import pytest
+import torch
+from torch import nn
+from torch.utils.data import Dataset
+
+from gpsl.client.checks import global_changes
+from gpsl.client.datasets.sample_loader import SampleLoader
+from gpsl.client.passes.engine import ClientEngine
+from gpsl.errors import ConfigurationError, TaskError
+from gpsl.settings import RunSettings, TrainingSettings
+from gpsl.source_code import describe_data_difference
+from tests.client import test_client_engine as models
+from tests.client import test_shared_task as shared_tasks
+from tests.client.test_model_values import build_layer
+from tests.client.test_sample_identity import open_epoch
+from tests.client.test_server_values import open_worker
+from tests.model.test_task_data import build_source, read_shared_digests
+from tests.training.tasks import FEATURES, TASK_NAME, ConfigurableTask
+
+start_engine, start_client = models.start_engine, shared_tasks.start_client
+
+NOT_REFUSED = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the check misses it")
+OTHER_RESULT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the result differs silently")
+REFUSED = pytest.mark.xfail(strict=True, raises=TaskError, reason="a valid client half is refused")
+CPU = torch.device("cpu")
+TABLE = torch.zeros(2**15)
+FINGERPRINT_PROGRAM = f"""
+import torch
+from gpsl.client.passes.engine import ClientEngine
+from gpsl.settings import RunSettings, TrainingSettings
+engine = ClientEngine(RunSettings(TrainingSettings(task="{__name__}:SetOrderTask")), torch.device("cpu"))
+print(engine.fingerprint.hex(), "".join(engine._model.columns))
+"""
+
+
+@NOT_REFUSED
+def test_dataset_method_that_changes_a_value_with_a_computed_name_is_refused(tmp_path):
+    statements = {"loss": "return getattr(self, 'MEAN'.lower())", "load_dataset": "self.mean = 2"}
+    with open_worker(tmp_path, "1", **statements) as worker, pytest.raises(ConfigurationError, match="mean"):
+        open_epoch(worker, 0)
+
+
+def flip_features_with_scheduled_probability(layer, inputs):
+    probability = 0.001 if layer.call_count < 1000 else 0.002
+    return inputs.flip(1) if random.random() < probability else inputs
+
+
+@NOT_REFUSED
+def test_counter_that_only_changes_a_probability_is_refused(start_engine):
+    with pytest.raises(TaskError, match="keeps state"):
+        start_engine(lambda: build_layer(flip_features_with_scheduled_probability))
+
+
+class OnceErasedSamples(Dataset):
+    def __init__(self):
+        self.inputs, self.erased_indices = torch.ones(8, FEATURES), set()
+
+    def __len__(self):
+        return len(self.inputs)
+
+    def __getitem__(self, index):
+        if index not in self.erased_indices:
+            self.erased_indices.add(index)
+            self.inputs[index, random.randrange(FEATURES)] = 0
+        return self.inputs[index], 0
+
+
+@NOT_REFUSED
+def test_random_erasure_at_a_samples_first_load_is_refused():
+    engine = ClientEngine(RunSettings(TrainingSettings(task=TASK_NAME)), CPU)
+    with pytest.raises(TaskError, match="in-place augmentation"):
+        SampleLoader(OnceErasedSamples(), engine).load_checked_rows(torch.arange(8).numpy(), "step")
+
+
+def iterate_over_log(layer, inputs):
+    layer.history.append(inputs.mean().item())
+    layer.total = sum(value**2 for value in layer.history)
+
+
+def print_vector_periodically(layer, inputs):
+    if layer.call_count % 100 == 0:
+        print(inputs.mean(0))
+
+
+def pass_counter_to_library(layer, inputs):
+    print(datetime.timedelta(seconds=layer.call_count))
+
+
+@REFUSED
+@pytest.mark.parametrize("write_log", [iterate_over_log, print_vector_periodically, pass_counter_to_library])
+def test_log_that_affects_no_output_is_accepted(start_engine, write_log):
+    assert start_engine(lambda: build_layer(write_log, history=[], total=0.0))[0].is_model_checked
+
+
+class CustomLayerTask(ConfigurableTask):
+    """Its client half has code of its own, so the check constructs a second instance."""
+
+    def build_client_model(self):
+        return build_layer(lambda _, inputs: inputs)
+
+
+class LibraryEditingTask(CustomLayerTask):
+    def __init__(self):
+        super().__init__()
+        vars(nn)["instance_count"] += 1
+
+
+class TableEditingTask(CustomLayerTask):
+    def __init__(self):
+        super().__init__()
+        TABLE.add_(1)
+
+
+@OTHER_RESULT
+@pytest.mark.parametrize("task_class", [LibraryEditingTask, TableEditingTask])
+def test_instance_of_the_check_leaves_no_change(monkeypatch, task_class):
+    monkeypatch.setattr(nn, "instance_count", 0, raising=False)
+    monkeypatch.setattr(global_changes, "MAX_RESTORED_ARRAY_BYTES", TABLE.zero_().nbytes - 1)
+    ClientEngine(RunSettings(TrainingSettings(task=f"{__name__}:{task_class.__name__}")), CPU)
+    assert nn.instance_count + TABLE[0] == 1
+
+
+def build_filled_cache_model(task):
+    task.value = 0
+    task.filled_cache = functools.cache(task.get_value)
+    task.filled_cache()
+    return ConfigurableTask.build_client_model(task)
+
+
+def refill_cache(task, value):
+    task.value = value
+    task.filled_cache.cache_clear()
+    task.filled_cache()
+
+
+@OTHER_RESULT
+def test_simulated_client_has_its_own_copy_of_a_cache_that_a_builder_has_filled(start_client, monkeypatch):
+    monkeypatch.setattr(shared_tasks.StoringTask, "build_client_model", build_filled_cache_model)
+    monkeypatch.setitem(shared_tasks.STORES, "filled", (refill_cache, lambda task: task.filled_cache()))
+    shared_tasks.test_each_client_reads_what_its_own_load_stored(start_client, monkeypatch, "filled", 0)
+
+
+@OTHER_RESULT
+def test_stale_cache_file_differs_from_the_leaders(tmp_path):
+    statement = "cache = HERE / 'cache'; cache.exists() or cache.write_text('new'); cache.read_text()"
+    source = build_source(constructor=statement)
+    expected = read_shared_digests(tmp_path / "leader", source)
+    stale = read_shared_digests(tmp_path / "client", source | {"cache": "stale"})
+    assert describe_data_difference(stale, expected)
+
+
+class SetOrderTask(ConfigurableTask):
+    def build_client_model(self):
+        return build_layer(lambda _, inputs: inputs, columns=list(set("abcdefghijklmnop")))
+
+
+@OTHER_RESULT
+def test_client_half_under_another_hash_seed_has_another_fingerprint_or_the_same_order():
+    (fingerprint, order), (other_fingerprint, other_order) = (
+        subprocess.check_output(
+            [sys.executable, "-c", FINGERPRINT_PROGRAM], env=os.environ | {"PYTHONHASHSEED": seed}
+        ).split()
+        for seed in "12"
+    )
+    assert fingerprint != other_fingerprint or order == other_order

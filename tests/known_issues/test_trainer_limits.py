@@ -1,0 +1,217 @@
+"""Open bugs of the README's known issues, in what the leader checks and restores of a Task."""
+
+import functools
+import types
+
+import pytest
+import torch
+from PIL import Image
+from torch import nn
+from torch.utils.data import Dataset
+
+import gpsl
+from gpsl.model.checks import cached_results
+from tests.model.split_models import CUT
+from tests.replica.trainer import test_client_code_changes as split_tasks
+from tests.replica.trainer import test_longer_horizon as horizons
+from tests.replica.trainer import test_shared_methods as shared_methods
+from tests.replica.trainer.test_instances import BatchSizeTask
+from tests.replica.trainer.test_trainer import STEP_COUNT, TrainerFailedError, fail_over
+from tests.training.reference import assert_weights_close
+from tests.training.test_late_changes import CountingTask, build_run
+
+pytestmark = pytest.mark.filterwarnings("ignore:Detected call of")
+
+NOT_REFUSED = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the change is not found")
+OTHER_RESULT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the result differs silently")
+REFUSED = pytest.mark.xfail(strict=True, raises=TrainerFailedError, reason="a valid Task pauses the run")
+
+
+class ServerBuilderTask(split_tasks.SchedulerBuilderTask):
+    def build_server_model(self):
+        model = self.build_unsplit_model()
+        model.offset = 0.5
+        return gpsl.split_model(model, CUT)[1]
+
+    def build_scheduler(self, optimizer, total_steps):
+        return None
+
+
+@NOT_REFUSED
+def test_value_that_the_server_builder_sets_around_the_cut_is_refused():
+    split_tasks.OPTIONS.clear()
+    with pytest.raises(TrainerFailedError, match="before"):
+        build_run(ServerBuilderTask).train_windows()
+
+
+class MonotonicSchedule(shared_methods.Schedule):
+    def get_factor(self, step=0):
+        if step > self.step:
+            self.step = step
+        return 1 + self.step
+
+
+@NOT_REFUSED
+def test_write_of_a_shared_method_under_a_condition_on_its_state_pauses_the_run(monkeypatch):
+    monkeypatch.setattr(shared_methods, "MonotonicSchedule", MonotonicSchedule, raising=False)
+    with pytest.raises(TrainerFailedError, match="training has changed"):
+        build_run(shared_methods.SharedMethodTask, schedule="MonotonicSchedule").train_windows()
+
+
+@functools.cache
+def get_tensor(key):
+    return torch.zeros(())
+
+
+@functools.cache
+def copy_weight(layer_name, index):
+    return nn.library_state.model[0].weight.detach().clone()
+
+
+class LibraryStateTask(CountingTask):
+    def change_loss(self, loss):
+        vars(nn)["library_state"].count += 1
+        return loss * vars(nn)["library_state"].count
+
+
+class ChangedResultTask(CountingTask):
+    def change_loss(self, loss):
+        total = get_tensor("total")
+        if self.step == 9:
+            total.add_(1)
+        return loss * (1 + total.item())
+
+
+class LargeCacheTask(CountingTask):
+    def build_server_model(self):
+        self.model = super().build_server_model()
+        return self.model
+
+    def change_loss(self, loss):
+        nn.library_state.model = self.model
+        anchors = [copy_weight("first", index) for index in range(cached_results.MAX_RESULT_COUNT + 1)]
+        return loss + (self.model[0].weight - anchors[0]).square().sum()
+
+
+class CountingSamples(Dataset):
+    def __init__(self):
+        self.load_count = 0
+
+    def __getitem__(self, index):
+        self.load_count += 1
+        return self.load_count
+
+
+class DatasetStateTask(CountingTask):
+    def __init__(self):
+        super().__init__()
+        self.samples = CountingSamples()
+
+    def change_loss(self, loss):
+        return loss * self.samples[0]
+
+
+@OTHER_RESULT
+@pytest.mark.parametrize(
+    "task_class", [LibraryStateTask, ChangedResultTask, LargeCacheTask, DatasetStateTask]
+)
+def test_failover_restores_late_state_or_pauses_the_run(monkeypatch, task_class):
+    def reset_process():
+        monkeypatch.setattr(nn, "library_state", types.SimpleNamespace(count=0), raising=False)
+        get_tensor.cache_clear()
+        copy_weight.cache_clear()
+
+    def fail_over_late(run):
+        if run.completed_steps == STEP_COUNT - 2:
+            reset_process()
+            fail_over(run)
+
+    reset_process()
+    try:
+        expected = build_run(task_class).train_windows()
+        reset_process()
+        weights = build_run(task_class).train_windows(before_window=fail_over_late)
+    except TrainerFailedError as error:
+        if "failover" not in str(error):
+            raise
+    else:
+        assert_weights_close(weights, expected, 0)
+
+
+class TaskLog:
+    def __init__(self, task):
+        self.task, self.file = task, open(task.config["path"], "a")  # noqa: SIM115
+
+
+class ReferringLogTask(BatchSizeTask):
+    step_count = 0
+
+    def compute_loss(self, outputs, labels):
+        if self.step_count == 0:
+            self.log = TaskLog(self)
+        self.step_count += 1
+        self.log.file.write("step\n")
+        return super().compute_loss(outputs, labels)
+
+
+@OTHER_RESULT
+def test_instance_that_trains_takes_no_step_on_zeros_for_a_log_that_refers_to_it(monkeypatch, tmp_path):
+    monkeypatch.setattr(nn, "batch_sizes", [], raising=False)
+    run = build_run(ReferringLogTask, path=str(tmp_path / "log"))
+    run.train_window(run.batches[:2])
+    nn.batch_sizes.clear()
+    fail_over(run)
+    assert id(run.trainer._engine.model.task) not in dict(nn.batch_sizes)
+
+
+@OTHER_RESULT
+def test_continuation_repeats_a_reduction_that_the_task_made_at_a_rate_of_zero(monkeypatch):
+    def build_scheduler(optimizer, total_steps, name, change):
+        scheduler = horizons.SCHEDULERS["linear"](optimizer, total_steps)
+
+        def reduce_rate(*_):
+            optimizer.param_groups[0]["lr"] /= 10 if scheduler.last_epoch == STEP_COUNT - 1 else 1
+
+        optimizer.register_step_post_hook(reduce_rate)
+        return scheduler
+
+    monkeypatch.setattr(horizons, "build_scheduler", build_scheduler)
+    plan = horizons.change_horizon(run := horizons.train_run("linear", "none"), 2 * STEP_COUNT)
+    horizons.assert_rates_of_a_longer_run(run, horizons.replace(plan, assigned_rates="repeat"))
+
+
+class ScratchBufferTask(CountingTask):
+    def change_loss(self, loss):
+        buffer = get_tensor("scratch")
+        torch.mul(loss.detach(), 2, out=buffer)
+        return loss * buffer.clone()
+
+
+class CachedImages(Dataset):
+    def __init__(self):
+        self.cache = {}
+
+    def load_image(self, index, size):
+        if (index, size) not in self.cache:
+            self.cache[index, size] = Image.new("L", (size, size), index)
+        return self.cache[index, size]
+
+
+class ImageCacheTask(CountingTask):
+    def __init__(self):
+        super().__init__()
+        self.images = CachedImages()
+
+    def change_loss(self, loss):
+        return loss * self.images.load_image(self.step, 2).width
+
+
+@REFUSED
+@pytest.mark.parametrize("task_class", [ScratchBufferTask, ImageCacheTask])
+def test_cache_that_is_no_training_state_survives_a_failover(task_class):
+    def restart_process(run):
+        get_tensor.cache_clear()
+        fail_over(run)
+
+    expected = build_run(task_class).train_windows()
+    assert_weights_close(build_run(task_class).train_windows(before_window=restart_process), expected, 0)
