@@ -88,7 +88,8 @@ def test_accept_loss_covers_only_the_burst_that_the_status_has_shown(window_inde
     assert not leader.report_burst(window_index, *later_range)
 
 
-def test_burst_is_retried_after_the_drop_guard_has_accepted_all_samples_of_its_client():
-    leader = Leader()
-    leader.run.accepted_unreadable_counts[0] = 1000
-    assert not leader.report_burst(0, 100, 120)
+@pytest.mark.parametrize(("accepted_count", "is_dropped"), [(1000, False), (20, True)])
+def test_burst_is_retried_unless_its_measured_count_is_accepted(accepted_count, is_dropped):
+    leader = Leader(max_sample_counts={0: 1000})
+    leader.run.accepted_unreadable_counts[0] = accepted_count
+    assert leader.report_burst(0, 100, 120) is is_dropped

@@ -89,3 +89,9 @@ def test_write_to_a_hung_disk_goes_to_memory(memory, tmp_path, monkeypatch):
 
     result, blocks = asyncio.run(write_and_read())
     assert "took over" in result.disk_error and blocks == BLOCKS
+
+
+def test_read_error_is_logged(storage, monkeypatch, caplog):
+    monkeypatch.setattr(DiskFiles, "read_range", Mock(side_effect=OSError(errno.EIO, "Input/output error")))
+    assert not any(read_blocks(storage))
+    assert "Input/output error" in caplog.text

@@ -76,6 +76,18 @@ def test_hung_client_departs_if_its_row_request_precedes_the_report_of_its_sessi
     assert simulation.coverage["departures: no_progress"] == 1
 
 
+@pytest.mark.parametrize("has_store", [False, True])
+def test_status_of_a_run_with_a_store_says_that_trained_client_layers_need_all_clients(has_store):
+    simulation = start_run(2**22 * has_store)
+    cluster = simulation.cluster
+    cluster.scheduler.run_until(lambda: simulation.coverage["entries: OpenEpoch"], 10.0, interval=0.001)
+    simulation.clients[-1].mark_disturbed(1000.0)
+    simulation.clients[-1].kill(resets_connections=True)
+    cluster.scheduler.run_for(15.0)
+    remedy = get_status(cluster.get_leader()).leader.remedy
+    assert "accept-loss" in remedy and ("online together" in remedy) is has_store
+
+
 def test_single_replica_detects_a_connection_that_loses_only_uploads():
     def discard_uploads(simulation, _):
         simulation.clients[2].process.endpoints[0].is_discarding = True

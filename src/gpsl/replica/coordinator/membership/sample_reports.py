@@ -306,7 +306,10 @@ class SampleReports:
 
     def _is_outage(self, window: Window | None, client: int, event: Burst) -> bool:
         bursts = self._persistent_bursts[client]
-        if not event.burst_size or bursts.contains_burst(event):
+        accepted_count = self._run.accepted_unreadable_counts.get(client, 0)
+        if accepted_count and accepted_count >= self._run.max_sample_counts.get(client, 0):
+            accepted_count = 0  # Until the epoch ends, that is a limit for the guard, and no measured count.
+        if event.burst_size <= accepted_count or bursts.contains_burst(event):
             return False
         held = self._held.get((client, window.spec.window)) if window else None
         if held is None or held.outage_duration_s < self._timeout_s:

@@ -3,6 +3,7 @@
 from collections.abc import Set
 from typing import NamedTuple
 
+from gpsl.ledger.run_state import RunState
 from gpsl.replica.coordinator.membership.drop_guard import GuardedLoss
 from gpsl.replica.coordinator.run_leader import RunLeader
 
@@ -39,3 +40,11 @@ def find_remedy(leader: RunLeader, awaited_clients: Set[int], waiting_s: float) 
     if not (absent_clients or retried_counts) and awaited_clients <= leader.reports.get_retrying_clients():
         return NO_REMEDY  # Their retries are accepted, or have just begun.
     return Remedy("`gpsl clients drop` ends the wait")
+
+
+def describe_remedy(run: RunState, remedy: Remedy) -> str:
+    """With a row store, an operator expects that offline clients hold no step."""
+    bypasses_store = run.settings.training.max_prefetch_bytes and run.schedule and run.schedule.trains_client
+    if not (bypasses_store and remedy.loss and remedy.loss.absent_clients):
+        return remedy.text
+    return f"{remedy.text}, and so does having all clients online together while the client layers train"

@@ -14,7 +14,7 @@ from gpsl.protocol import operator_messages as api
 from gpsl.protocol.validation_skips import describe_skips
 from gpsl.replica.coordinator.evaluation import find_unevaluated_checkpoint
 from gpsl.replica.coordinator.membership.drop_guard import GuardedLoss
-from gpsl.replica.coordinator.operator.remedies import NO_REMEDY, find_remedy
+from gpsl.replica.coordinator.operator.remedies import NO_REMEDY, describe_remedy, find_remedy
 from gpsl.replica.coordinator.run_leader import RunLeader
 from gpsl.replica.messages.gateway_messages import ClientProfile
 from gpsl.schedule.windows import RunLength
@@ -122,7 +122,7 @@ def build_leader_status(state: ClusterState, leader: RunLeader, has_validation: 
         resumes_at=leader.resumes_at,
         speed=leader.speed_meter.estimate_speed(length, max_sample_counts),
         prefetch=_build_prefetch_status(leader, names),
-        remedy=remedy.text,
+        remedy=describe_remedy(state.run, remedy),
         optional_loss=remedy.loss and _merge_losses([remedy.loss], names),
     )
 

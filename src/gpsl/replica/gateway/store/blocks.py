@@ -8,6 +8,7 @@ Rules:
 - A block is returned only if it authenticates under its stream's key and its own number.
 """
 
+import logging
 import os
 from collections.abc import Callable, Sequence
 from typing import Any, NamedTuple, TypeVar
@@ -24,6 +25,8 @@ from gpsl.replica.messages.store_messages import (
     TransferAborted,
 )
 from gpsl.storage.sparse_files import SparseDisk, SparseFiles
+
+logger = logging.getLogger(__name__)
 
 T = TypeVar("T")
 SubmitJob = Callable[[Callable[[SparseDisk], Any], Callable[[Any], None]], None]
@@ -135,7 +138,9 @@ def _read_range(files: SparseFiles, blocks: BlockRange) -> bytes:
     size = blocks.file.block_bytes
     try:
         return files.read_range(blocks.file.address, blocks.start * size, (blocks.stop - blocks.start) * size)
-    except OSError:
+    except OSError as error:
+        if not isinstance(error, FileNotFoundError):  # A peer may request a file that has just been deleted.
+            logger.warning("cannot read stored rows, which count as damaged: %s", error)
         return b""
 
 
