@@ -4,7 +4,7 @@
 
 **Cause.** `ReachabilityMonitor` asks a client to reconnect only if a follower hears it. Here none does, so the client looked down or busy. The replicas' bytes still arrived, so the client's silence timer did not expire.
 
-**Fix.** Only the client knows that it has answered. Each `Probe` has the bytes that the gateway has received on that connection. If that count stays constant through 4 s of answered probes, the client replaces its connection to the leader. On real processes, training continued after 5.4 s.
+**Fix.** Only the client knows that it has answered. Each `Probe` has the bytes that the gateway has received on that connection. If that count stays constant through 4 s of answered probes, the client replaces its connection to the leader. On real processes, training continued after 5.4 s. A single replica now probes too, and took 5.6 s.
 
 **Cost.** One more field in `Probe`, which clients of 0.5.0 ignore, so they keep the bug. Other traffic that queues a client's uplink for over 4 s costs it a reconnection and its open passes. Each one doubles that timeout for an hour.
 

@@ -5,7 +5,7 @@
 **Cause.** Only an error failed an upload, and unreadable samples are none.
 
 **Fix.** An upload with a burst that the last evaluation did not have is stored, but reported and repeated with the delays of a failed one, for about 5 minutes. The recheck covers the later time.
-A repetition that lacks more samples does not replace it.
+A repetition that lacks more samples does not replace it, unless the store has lost it: at first, its count then aborted every replacement.
 
 **Test.** `test_validation_upload_with_a_burst_is_reported_and_repeated`.
 **Cost**, not measured: deleted files cost about five more uploads in each epoch, until an evaluation has listed them. A repetition needs room for a second copy, and a new leader does not continue the repetitions.

@@ -4,7 +4,7 @@
 
 **Cause.** A client counted as awaited while the store read its reply.
 
-**Fix.** The status, the remedies and the check of the hours omit such a client.
+**Fix.** The status, the remedies and the check of the hours omit such a client. They also omit one whose training or validation rows a new leader is fetching from another replica.
 
-**Test.** `test_client_whose_rows_are_stored_does_not_block_an_evaluation`.
-**Cost**, not measured: none. A client still counts as awaited while a new leader fetches its rows from another replica.
+**Test.** `test_client_whose_rows_are_stored_does_not_block_an_evaluation`, and `test_client_is_not_awaited_while_a_new_leader_fetches_its_rows`.
+**Cost**, not measured: none. An evaluation's timeout still runs during such a fetch.
