@@ -260,6 +260,17 @@ def test_replica_that_has_missed_its_removal_deletes_its_rows(store, monkeypatch
     assert not replica.coordinator.replicas.is_removed(replica_id)
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)
+def test_removed_replica_that_reaches_no_other_deletes_its_rows(store):
+    replica_id = store.backup.replica_id
+    store.cluster.network.partition({replica_id}, set(range(4)) - {replica_id})
+    store.change_replicas([store.backup], 1)
+    store.wait_for_change()
+    store.scheduler.run_for(TIMEOUT_S)
+    if store.backup in store.list_nonempty_nodes():
+        pytest.fail("the removed replica has kept its rows")
+
+
 def test_member_without_a_leader_keeps_its_rows(store):
     store.leader.kill()
     store.cluster.network.partition({store.backup.replica_id}, {store.other.replica_id})
