@@ -1,12 +1,12 @@
-"""The open issues under "Retention and access" in the README. Each needs evidence that no reachable host has."""
+"""The open issues under "Retention and access" in the README."""
 
 import asyncio
+import shutil
 from unittest.mock import AsyncMock, Mock
 
 import pytest
 from msgspec.structs import replace
 
-from gpsl.client.chain_files import read_chain_heads
 from gpsl.client.package_confirmations import PackageConfirmations
 from gpsl.deployment.bundle import load_bundle
 from gpsl.deployment.operator import Operator
@@ -97,7 +97,7 @@ def test_override_names_a_loss_that_only_an_offline_client_has_seen():
 
 @pytest.mark.slow
 def test_step_that_a_restore_has_lost_is_not_trained_with_other_labels(tmp_path):
-    """A client gets a step's link with its next request or heartbeat, so it may not know of the last step."""
+    """The client does not have the step's link, here because it has lost its state directory."""
     with ChangingDeployment(tmp_path, 1, ["North"]) as deployment:
         data_directory = deployment.get_data_directory("North")
         write_clinic(data_directory, 160, 4, 0)
@@ -105,14 +105,11 @@ def test_step_that_a_restore_has_lost_is_not_trained_with_other_labels(tmp_path)
         deployment.start_client("North")
         options = "--set=training.window_steps=1", "--set=training.pipeline_depth=1", "--pause-at", 2
         deployment.run_operator("run", "start", deployment.cluster_file, *options, "--wait")
-        for step in range(3, 15):  # Until no heartbeat falls between the commit and the kill.
-            copy_state(deployment, "state", "backup")
-            start_replicas(deployment)
-            deployment.run_to_step(step)
-            deployment.kill_node("North")
-            if read_chain_heads(deployment.get_state_directory("North") / "records")[0].step_count < step:
-                break
-            deployment.start_client("North")
+        copy_state(deployment, "state", "backup")
+        start_replicas(deployment)
+        deployment.run_to_step(step := 3)
+        deployment.terminate_nodes("North")
+        shutil.rmtree(deployment.get_state_directory("North"))
         lost_weights = deployment.export_weights()
         copy_state(deployment, "backup", "state")
         labels_path = data_directory / "labels.csv"

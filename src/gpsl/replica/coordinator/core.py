@@ -463,11 +463,11 @@ class Coordinator:
         for line in status.describe_command(state, command, earlier_departures):
             event_logger.warning("%s (ledger entry %d)", line, entry.index)
         if self.leadership.proposer:
-            if run and self.leadership.run_leader and (effects.link or run.is_finished):
+            is_pause = isinstance(command, commands.PauseRun)
+            if run and self.leadership.run_leader and (effects.link or run.is_finished or is_pause):
                 update = self.leadership.run_leader.membership_feed.take_update(run)
-                broadcast_command(
-                    self._environment, local.ChainExtended(run.link_count, run.is_finished, update)
-                )
+                is_final = run.is_finished or run.is_paused  # No request follows that would carry the links.
+                broadcast_command(self._environment, local.ChainExtended(run.link_count, is_final, update))
             self.leadership.proposer.handle_commit()
 
     def _resign(self) -> None:
