@@ -199,3 +199,19 @@ def test_malformed_summary_admits_no_sample_until_the_next_run(tmp_path):
     assert clinic.run_epoch() == []
     clinic.start_run()
     assert clinic.run_epoch() == expected
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the rules apply only in the dataset methods")
+def test_former_run_keeps_a_split_that_the_constructor_has_made(tmp_path):
+    clinic, datasets = start_former_run(tmp_path), split_parts()
+    clinic.load_datasets = lambda: datasets
+    clinic.restart_client()
+    assert clinic.run_epoch() == FORMER_SPLIT
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the hash keeps the index of each part")
+def test_inserted_part_keeps_the_split_after_initial_weights_of_a_former_run():
+    parts = [NumberedSamples(range(start, start + 40), True) for start in (1000, 2000)]
+    with select_split_rules(False, has_indexed_parts=True):
+        expected = {(1, name) for _, name in list_validation_samples(parts[1:])}
+        assert {sample for sample in list_validation_samples(parts) if sample[0]} == expected

@@ -12,15 +12,18 @@ from pathlib import Path
 import numpy as np
 import pytest
 import torch
+from msgspec.structs import replace
 from torch.utils.data import ConcatDataset, Subset, TensorDataset, random_split
 
 import gpsl
 from gpsl.client.datasets.sample_list import SampleListChangedError
 from gpsl.client.validation import split_listing
 from gpsl.errors import TaskError
+from gpsl.protocol import client_messages as wire
 from gpsl.protocol.validation_skips import describe_skips
 from tests.client.split_clinic import Clinic
 from tests.client.test_sample_identity import Augmented, NumberedSamples
+from tests.client.test_worker import WEIGHTS, finish_job
 
 FIXTURES = Path(__file__).parents[1] / "compatibility"
 
@@ -467,3 +470,14 @@ def test_split_that_an_earlier_release_stored_still_applies(tmp_path, name, has_
                 assert len(expected := numbers) == clinic.reply.total_rows
             else:
                 assert numbers == (expected if name.endswith(("ids", "state")) else [])
+
+
+def test_validation_request_reports_each_chunk_as_progress(tmp_path):
+    clinic = Clinic(tmp_path)
+    clinic.run_epoch(NumberedSamples(range(40), True), NumberedSamples(range(40, 100), True))
+    clinic.worker._engine.training = replace(clinic.worker._engine.training, client_chunk_size=5)
+    request = wire.ValidationRequest(1, 0, WEIGHTS, 0, 70, split_context=clinic.build_context(1))
+    job, durations = clinic.worker.run_validation(request), []
+    next(job)
+    clinic.worker._source.on_load = durations.append
+    assert finish_job(job).total_rows == 60 and len(durations) == 11

@@ -4,7 +4,6 @@ from pathlib import Path
 
 import pytest
 import torch
-from msgspec.structs import replace
 
 import gpsl
 from gpsl.client.passes.engine import ClientEngine
@@ -78,7 +77,7 @@ def evaluate_scores(
 ):
     """`client_rows` has each client's indices of `SCORES[name]`. Return the run, with or without results."""
     settings = RunSettings(TrainingSettings(16, task=f"{__name__}:{task}"), task=config)
-    layout = ClientEngine(settings, CPU).measure_layout(torch.zeros(2, 1), torch.zeros(2, 1))
+    layout = ClientEngine(settings, CPU).measure_layout(torch.zeros(2, 1), labels[:2])
     engine = TrainingEngine(settings, CPU)
     engine.initialize_state(PipelineSettings(), 1, None)
     evaluator, state = Evaluator(settings, engine.model, CPU), engine.encode_state()
@@ -159,12 +158,34 @@ def test_samples_with_corrected_labels_are_omitted_and_counted(task):
         compare_evaluations(first, evaluate_scores("b", [range(40)], task=task))
 
 
-def test_labels_of_different_sizes_are_not_compared():
+class TwoColumnTask(ScoreTask):
+    """Its labels have a second column, which neither the loss nor the metrics use."""
+
+    def compute_loss(self, outputs, labels):
+        return super().compute_loss(outputs, labels[:, :1])
+
+    def compute_metrics(self, outputs, labels):
+        return super().compute_metrics(outputs, labels[:, :1])
+
+
+def compare_with_two_columns(labels):
     first = evaluate_scores("a", [range(50)])
-    second = first._replace(results=replace(first.results, label_value_count=2))
-    result = compare_evaluations(first, second)
-    assert (first.results.label_value_count, result.pooled.sample_count) == (1, 50)
-    assert result.relabeled_count is None
+    second = evaluate_scores(
+        "a", [range(50)], task="TwoColumnTask", labels=torch.cat([labels, 1 - labels], 1)
+    )
+    assert (first.results.label_value_count, second.results.label_value_count) == (1, 2)
+    return compare_evaluations(first, second)
+
+
+def test_labels_of_different_sizes_are_not_compared():
+    result = compare_with_two_columns(LABELS)
+    assert (result.pooled.sample_count, result.relabeled_count) == (50, None)
+    assert result.pooled.metrics["auroc_mean"].difference == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing maps the columns of two Tasks")
+def test_corrected_labels_of_different_sizes_are_omitted():
+    assert compare_with_two_columns(torch.cat([1 - LABELS[:10], LABELS[10:]])).pooled.sample_count == 40
 
 
 def test_results_of_format_1_are_compared_without_their_labels():

@@ -103,6 +103,8 @@ class RunState(msgspec.Struct):
     """That of the last evaluation, even if a continuation has discarded `evaluation`."""
     validated_clients: set[int] = set()
     """The clients that any evaluation of this run has covered."""
+    accepted_validation_failures: set[int] = set()
+    """The clients whose failing validation an operator has accepted, until an evaluation covers them."""
     split_summaries: dict[int, bytes] = {}
     """The split summary of each client's last committed inventory, in this run or an earlier one."""
     has_export_sources: bool = True

@@ -14,6 +14,7 @@ from gpsl.client.passes.engine import ClientEngine
 from gpsl.errors import GpslError, TaskError
 from gpsl.model.loading import load_task
 from gpsl.model.tensors import decode_rows, encode_tensor
+from gpsl.replica.messages import trainer_messages as messages
 from gpsl.replica.trainer.evaluation import evaluation_model
 from gpsl.replica.trainer.evaluation.grouped_loss import MAX_GROUP_ROWS, compute_grouped_loss
 from gpsl.settings import RunSettings, TrainingSettings
@@ -623,6 +624,7 @@ def test_batch_dependent_output_is_that_of_a_single_pass(monkeypatch, name):
 COLUMN_FUNCTIONS = {
     "centered": lambda x: x - x.mean(),
     "offset": lambda x: 100 + x - x.mean(),
+    "slightly centered": lambda x: x - 0.01 * x.mean(),
     "softmax": lambda x: x.softmax(0),
     "rank": lambda x: (x > x.T).sum(1, keepdim=True),
     "maximum": lambda x: (x == x.max()).long(),
@@ -650,6 +652,63 @@ def test_one_batch_dependent_column_among_many_is_that_of_a_single_pass(name):
             evaluator.add_rows(index // 2, *map(encode_tensor, batch))
         expected = compute_loss(run_model(rows), labels).item()
         assert evaluator.compute_metrics(range(3))[1]["pooled"] == pytest.approx(expected, rel=1e-5), seed
+
+
+@pytest.mark.parametrize(
+    "function",
+    [
+        lambda x: x - 0.002 * x.mean(0),
+        pytest.param(
+            lambda x: x * (1 + 0.005 * len(x)),
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="another size rounds differently"
+            ),
+        ),
+    ],
+)
+def test_small_dependence_on_the_batch_is_no_rounding(function):
+    evaluator = build_evaluator(function, lambda x, y: cross_entropy(x, y))
+    rows = torch.randn(12, CUT, generator=torch.Generator().manual_seed(0))
+    evaluator.add_rows(0, encode_tensor(rows[:7]), encode_tensor(torch.zeros(7).long()))
+    evaluator.add_rows(0, encode_tensor(rows[7:]), encode_tensor(torch.zeros(5).long()))
+    assert evaluator.needs_single_pass()
+
+
+@pytest.mark.parametrize("has_autocast", [False, True])
+@pytest.mark.parametrize("seed", range(4))
+def test_rounding_of_a_packed_lstm_needs_no_single_pass(seed, has_autocast):
+    torch.manual_seed(seed)
+    lstm, head = nn.LSTM(CUT, 64, 2), nn.Linear(64, CLASSES)
+
+    def run_model(x):
+        sequences = (x[None] * torch.arange(1, 9)[:, None, None]).sin()
+        packed = nn.utils.rnn.pack_padded_sequence(
+            sequences, (x[:, 0].abs() * 99).long() % 8 + 1, enforce_sorted=False
+        )
+        with torch.autocast("cpu", enabled=has_autocast):
+            return 100 * head(lstm(packed)[1][0][-1])
+
+    evaluator = build_evaluator(run_model, lambda x, y: cross_entropy(x, y))
+    for client in range(12):
+        evaluator.add_rows(client, encode_tensor(torch.randn(9, CUT)), encode_tensor(torch.zeros(9).long()))
+    assert not evaluator.needs_single_pass()
+
+
+@pytest.mark.parametrize("has_selection", [False, True])
+def test_collected_outputs_fail_the_evaluation_before_they_exhaust_the_memory(monkeypatch, has_selection):
+    monkeypatch.setattr("gpsl.replica.trainer.evaluation.validation_rows.MEMORY_CHECK_BYTES", 2**10)
+    monkeypatch.setattr(
+        "gpsl.replica.trainer.evaluation.validation_rows.measure_available_bytes", lambda: 2**16
+    )
+    evaluator = build_evaluator(lambda x: x[:, :1].repeat(1, 1000), lambda x, y: cross_entropy(x, y))
+    evaluator._rows.has_selection = has_selection
+    rows = encode_tensor(torch.randn(4, CUT)), encode_tensor(torch.zeros(4).long())
+    replies = [
+        evaluator.handle_request(messages.EvaluateRows(1, client, *rows, None, True), None)
+        for client in range(5)
+    ]
+    assert all(isinstance(reply, messages.RowsEvaluated) for reply in replies[:4])
+    assert "exceeds the leader's available memory" in replies[4].detail and evaluator._rows is None
 
 
 @pytest.mark.parametrize("first_lengths", [[0, 1, 0, 0], [0, 0, 0, 0], [1, 0]])

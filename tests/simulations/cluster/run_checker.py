@@ -44,6 +44,8 @@ class RunChecker:
         self.link_steps = []
         self.reference = ReferenceModel(start.settings.training, scenario.initial_state)
         self.departures = {}
+        self._failed_validation_clients = set()
+        """Those whose failing validation the operator has accepted, and that have not validated since."""
         self.ever_departed_clients = set()
         self.barred_clients = set()
         self.earlier_max_sample_counts = {}
@@ -655,11 +657,18 @@ class RunChecker:
                 f"the evaluation of step {command.step} is wrong for client {result.client}",
             )
         if (self._training.early_stopping_metric or self.is_evaluation) and not self.is_finished:
+            accepted_clients = self._failed_validation_clients.intersection(command.missing_clients)
             require(
-                command.missing_clients == sorted(self.departures),
+                command.missing_clients == sorted({*self.departures, *accepted_clients}),
                 f"P6: the evaluation of step {command.step} omits {command.missing_clients}, "
                 f"but the departed clients are {sorted(self.departures)}",
             )
+        self._failed_validation_clients -= {result.client for result in command.clients}
+        self._failed_validation_clients |= {
+            client
+            for client, departure in self.departures.items()
+            if departure.reason == "accepted" and "validation failed" in departure.detail
+        }
         if self._training.early_stopping_metric and not command.is_partial:
             was_finished = self.is_finished
             self._stopping.add_evaluation(command)

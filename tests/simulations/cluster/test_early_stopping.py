@@ -74,10 +74,8 @@ def test_evaluations_omit_only_departed_clients_under_random_faults(seed):
     assert simulation.coverage["entries: RecordEvaluation"]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="an epoch's opening checks only the training data"
-)
-def test_missing_validation_set_needs_one_acceptance(monkeypatch):
+@pytest.mark.parametrize("seed", range(1, 4))
+def test_missing_validation_set_needs_one_acceptance(monkeypatch, seed):
     class InactiveInjector(ClusterFaultInjector):
         def __init__(self, simulation):
             super().__init__(simulation)
@@ -103,7 +101,5 @@ def test_missing_validation_set_needs_one_acceptance(monkeypatch):
     training = TrainingSettings(4, epochs=3, checkpoint_interval_steps=4, window_steps=1, **EARLY_STOPPING)
     settings = RunSettings(training, ClusterSettings(departure_timeout_s=3.0))
     scenario = replace(SCENARIO, sample_counts=[24, 24, 0, 0], runs=[settings], has_validation=True)
-    acceptance_count = run_scenario(1, scenario, InactiveInjector).coverage["departures: accepted"]
-    assert acceptance_count
-    if acceptance_count > 1:
-        pytest.fail(f"the operator has accepted the absence {acceptance_count} times")
+    coverage = run_scenario(seed, scenario, InactiveInjector).coverage
+    assert coverage["departures: accepted"] == 1 and coverage["returns at an epoch"]

@@ -3,6 +3,7 @@
 import contextlib
 import functools
 import logging
+import time
 from collections.abc import Generator, Iterator
 
 import numpy as np
@@ -73,6 +74,7 @@ class ValidationPass:
             load_rows = functools.partial(_load_untrained_rows, loader, row_filter, skipped_rows)
             with loader.prefetch_rows(row_filter.predict_rows(rows)):
                 for start in range(0, len(rows), loader.chunk_size):
+                    started_at = time.monotonic()
                     self._check_order(loader)
                     chunk_rows = rows[start : start + loader.chunk_size]
                     if batch := self._checksums.load_chunk(request, loader, chunk_rows, load_rows):
@@ -84,6 +86,8 @@ class ValidationPass:
                         if shape_error := loader.check_output_shape():
                             raise shape_error
                         label_parts.append(encode_tensor(loader.check_labels(labels)))
+                    if self._source.on_load:  # One request may take longer than `departure_timeout_s`.
+                        self._source.on_load(time.monotonic() - started_at)
                     yield
             if skipped_rows:
                 skip_reason = row_filter.skip_reason

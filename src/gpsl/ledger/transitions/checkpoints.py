@@ -4,6 +4,9 @@ from gpsl.ledger import commands
 from gpsl.ledger.run_state import Effects, RunState
 from gpsl.ledger.transitions.control import set_pause_step
 
+VALIDATION_FAILURE_PREFIX = "its validation failed with "
+"""Of `Departure.detail`."""
+
 
 def expire_checkpoints(run: RunState, evaluated_step: int | None) -> list[bytes]:
     """Remove the checkpoints beyond `keep_checkpoints` but the best, and return their digests."""
@@ -24,6 +27,12 @@ def record_evaluation(run: RunState, command: commands.RecordEvaluation) -> Effe
     run.evaluation, run.samples_digest = command, command.samples_digest
     run.is_stopped |= run.settings.is_evaluation
     run.validated_clients.update(result.client for result in command.clients)
+    run.accepted_validation_failures.difference_update(result.client for result in command.clients)
+    run.accepted_validation_failures.update(
+        client
+        for client, departure in run.departures.items()
+        if departure.reason == "accepted" and departure.detail.startswith(VALIDATION_FAILURE_PREFIX)
+    )
     if run.settings.training.keep_checkpoints:
         run.best_checkpoints.add_evaluation(command)
     if run.early_stopping and (error := run.early_stopping.add_evaluation(command)):

@@ -12,6 +12,7 @@ As in training, a burst of unreadable samples may be an outage of the client's s
 repeats the request until `departure_timeout_s` has passed. So may an empty validation set of a client that
 had one, which the result then lists as missing. No timeout runs while the run is paused.
 Outside the run's hours, it keeps its replies and its timers, and sends clients no request.
+Once an operator has accepted a client's failing validation, that failure counts as an empty set.
 A client outside its own hours is awaited, unless the run was stopped or their hours never overlap.
 
 A client skips the samples that may have been trained on, and reports their count. If it skips all that are
@@ -31,6 +32,7 @@ from gpsl.ledger.commands import RecordEvaluation, ValidationUpload
 from gpsl.ledger.layout import Layout, RowType, is_finite
 from gpsl.ledger.run_state import Checkpoint, RunState
 from gpsl.ledger.sample_results import KEY_BYTES
+from gpsl.ledger.transitions.checkpoints import VALIDATION_FAILURE_PREFIX
 from gpsl.protocol.client_messages import (
     Problem,
     ValidationReply,
@@ -187,6 +189,10 @@ class Evaluation:
 
     def handle_client_reply(self, client: int, reply: ValidationReply) -> Problem | None:
         """Return what is wrong with the expected `reply`, if anything."""
+        if reply.error and self._accepts_failure(client):
+            self._emptied_clients.add(client)
+            del self._next_rows[client]
+            return None
         layout = self._get_expected_layout(client, reply)
         row_count = len(reply.labels) // layout.label.row_bytes
         max_rows = self._stored_uploads.get(client, self._requests).max_rows
@@ -432,9 +438,14 @@ class Evaluation:
             del self._failure_times[client]
             self.request_rows(client)
 
+    def _accepts_failure(self, client: int) -> bool:
+        """A client that has already sent rows has a validation dataset again, so its failure is a new one."""
+        is_accepted = client in self._run.accepted_validation_failures
+        return is_accepted and self.is_required and not self._next_rows[client]
+
     def _check_reply(self, reply: ValidationReply, layout: Layout, row_count: int, max_rows: int) -> str:
         if reply.error:
-            return f"its validation failed with {reply.error}; see the client's log"
+            return f"{VALIDATION_FAILURE_PREFIX}{reply.error}; see the client's log"
         if reply.layout not in (None, layout):
             return f"its validation samples have {reply.layout}, expected {layout}"
         if row_count + reply.skipped_count > max(0, min(max_rows, reply.total_rows - reply.first_row)):

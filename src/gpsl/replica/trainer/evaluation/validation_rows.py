@@ -1,5 +1,6 @@
 """Runs the server half on the batches of one evaluation, and repeats each on reordered rows."""
 
+import contextlib
 import math
 from dataclasses import dataclass, field
 from typing import NamedTuple
@@ -8,12 +9,16 @@ import torch
 from torch.utils._pytree import tree_flatten
 
 from gpsl.errors import TaskError
+from gpsl.host_memory import measure_available_bytes
 from gpsl.ledger.layout import RowType
 from gpsl.model.task import Task
 from gpsl.model.tensors import decode_rows
 from gpsl.replica.trainer.evaluation.activation_store import ActivationStore, Extent
 from gpsl.replica.trainer.evaluation.evaluation_model import EvaluationModel, flatten_outputs
 from gpsl.replica.trainer.evaluation.output_check import OutputCheck, Outputs
+
+MEMORY_CHECK_BYTES = 2**26
+"""The collected outputs grow by this much between two measurements of the available memory."""
 
 
 class Batch(NamedTuple):
@@ -50,6 +55,7 @@ class ValidationRows:
         self.store, self.row_type = store, row_type
         self.clients: dict[int, ClientRows] = {}
         self.has_selection = type(model.task).select_metric_inputs is not Task.select_metric_inputs
+        self._unchecked_bytes = 0
 
     def add_rows(self, client: int, activations: memoryview, labels: torch.Tensor, allows_disk: bool) -> None:
         batch_bytes = self._batch_size * self.row_type.row_bytes
@@ -60,6 +66,7 @@ class ValidationRows:
             seed_key = f"{client} {len(stored.batches)}"
             if self.has_selection:
                 self._add_selection(stored, self._model.run_forward_pass(rows, seed_key), batch_labels)
+                self._check_memory(stored.batches[-1:])
                 continue
             copy_count = 2 if len(rows) == 1 < self._batch_size else 1  # `squeeze()` would remove one row.
             rows = torch.cat([rows] * copy_count) if copy_count > 1 else rows
@@ -71,6 +78,7 @@ class ValidationRows:
                 outputs, batch_labels, math.nan if loss is None else loss, copy_count, extent, loss is None
             )
             stored.batches.append(batch)
+            self._check_memory([batch])
             if len(batch_labels) > 1:
                 self._check_permutation(stored.check, rows, outputs, seed_key)
             self._check_first_rows(stored.check, [(stored.first_row, stored.batches[0]), (rows[0], batch)])
@@ -99,6 +107,18 @@ class ValidationRows:
 
     def read_activations(self, batches: list[Batch]) -> torch.Tensor:
         return torch.cat([decode_rows(self.store.read_rows(x.extent), self.row_type) for x in batches])
+
+    def _check_memory(self, added_batches: list[Batch]) -> None:
+        """Raise once a copy of the outputs no longer fits. The metrics need one, so they would fail too."""
+        self._unchecked_bytes += _count_bytes(added_batches)
+        if self._unchecked_bytes >= MEMORY_CHECK_BYTES:
+            self._unchecked_bytes = 0
+            byte_count = sum(_count_bytes(stored.batches) for stored in self.clients.values())
+            with contextlib.suppress(OSError, KeyError):  # The host has no `/proc`.
+                if byte_count > (available_bytes := measure_available_bytes()):
+                    raise MemoryError(
+                        f"the outputs have {byte_count:,} bytes, and {available_bytes:,} are available"
+                    )
 
     def _add_selection(self, stored: ClientRows, outputs: Outputs, labels: torch.Tensor) -> None:
         try:
@@ -164,6 +184,15 @@ class ValidationRows:
             return self._model.compute_loss(outputs, labels)
         except Exception:  # The loss may be undefined for few rows. An error of all rows recurs when pooling.
             return None
+
+
+def _count_bytes(batches: list[Batch]) -> int:
+    return sum(
+        x.nbytes
+        for batch in batches
+        for x in (*batch.outputs.leaves, batch.labels)
+        if x is not None and not x.is_sparse
+    )
 
 
 def has_divergence(outputs: Outputs) -> bool:
