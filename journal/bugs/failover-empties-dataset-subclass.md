@@ -13,3 +13,9 @@ Case `failover_empties_dataset_subclass`, found by an independent comparison of 
 **Test.** tests/model/test_indirect_state.py.
 
 **Cost.** Not measured. Each instance of the Task has its steps' code searched once.
+
+## A counter of `__getitem__`
+
+Case `getitem_counter`, found by a review of the manual. A failover reset an offset that a server-side dataset advances in `__getitem__`, whose writes all counted as a cache of samples.
+They are now restored if every one of them is a number. Beside a cache they are not: its restored index would name a sample that the new leader lacks.
+Test: tests/replica/trainer/test_late_state.py. Cost: those numbers in each state.

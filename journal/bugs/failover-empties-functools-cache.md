@@ -12,8 +12,13 @@ A restore empties a cache that holds a result of a discarded step.
 **Rejected.** Restoring the results would copy every constant table with each commit, and a bounded cache has no interface for it.
 Calling the function again to compare would repeat its side effects in the instance that trains.
 
-**Limit.** The pause comes only after a failover, when the result is already lost. A result that is changed in place later, and a cache of over 128 results, are not compared.
+**Limit.** The pause comes only after a failover, when the result is already lost. A later in-place change of anything but a tensor, and a cache of over 128 results, are not compared.
 
 **Test.** tests/model/test_indirect_state.py.
 
 **Cost.** Not measured. Each result is hashed once.
+
+## A later change in place
+
+Case `cached_tensor`, found by a review of the manual. The state kept a result's first checksum, which a new leader's first result matched, so a cached counter silently began again.
+A result is now hashed again when one of its tensors has another version. Test: tests/replica/trainer/test_late_state.py. Cost: one hash for each such change, and a cached tensor that only counts for a log now pauses a new leader too.

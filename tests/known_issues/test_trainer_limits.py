@@ -3,6 +3,7 @@
 import functools
 import types
 
+import numpy as np
 import pytest
 import torch
 from PIL import Image
@@ -64,6 +65,11 @@ def get_tensor(key):
 
 
 @functools.cache
+def get_array():
+    return np.zeros(())
+
+
+@functools.cache
 def copy_weight(layer_name, index):
     return nn.library_state.model[0].weight.detach().clone()
 
@@ -76,9 +82,9 @@ class LibraryStateTask(CountingTask):
 
 class ChangedResultTask(CountingTask):
     def change_loss(self, loss):
-        total = get_tensor("total")
+        total = get_array()
         if self.step == 9:
-            total.add_(1)
+            total += 1
         return loss * (1 + total.item())
 
 
@@ -95,11 +101,11 @@ class LargeCacheTask(CountingTask):
 
 class CountingSamples(Dataset):
     def __init__(self):
-        self.load_count = 0
+        self.loaded_indices = [0]
 
     def __getitem__(self, index):
-        self.load_count += 1
-        return self.load_count
+        self.loaded_indices.append(index)
+        return len(self.loaded_indices)
 
 
 class DatasetStateTask(CountingTask):
@@ -118,7 +124,7 @@ class DatasetStateTask(CountingTask):
 def test_failover_restores_late_state_or_pauses_the_run(monkeypatch, task_class):
     def reset_process():
         monkeypatch.setattr(nn, "library_state", types.SimpleNamespace(count=0), raising=False)
-        get_tensor.cache_clear()
+        get_array.cache_clear()
         copy_weight.cache_clear()
 
     def fail_over_late(run):

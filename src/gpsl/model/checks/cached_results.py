@@ -7,7 +7,7 @@ has a checksum of each result that a step has cached, and the new leader compare
 import functools
 import hashlib
 from collections.abc import Iterator, Sequence
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 import torch
@@ -34,6 +34,13 @@ _Checksums = dict[str, bytes]
 """By a description of the arguments."""
 
 
+class _HashedResult(NamedTuple):
+    key: object
+    call: str
+    checksum: bytes
+    numbers: list[object]
+
+
 class _Cache:
     def __init__(self, function: Any) -> None:
         self.function = function
@@ -43,6 +50,16 @@ class _Cache:
         self.results: dict[object, tuple[object, str | None]] = {}
         """By key, each result of the last save, with its key in `checksums` if it has one."""
         self.checksums: _Checksums = {}
+        self.versions: dict[object, list[tuple[torch.Tensor, int]]] = {}
+        """By key, the tensors of each hashed result, with their versions at that time."""
+
+    def discard_changed_hashes(self) -> bool:
+        """Mark each result that a step has changed in place as unhashed. Return whether there was one."""
+        keys = [key for key, pairs in self.versions.items() if any(x._version != v for x, v in pairs)]
+        for key in keys:
+            self.results[key] = self.results[key][0], None
+            del self.versions[key]
+        return bool(keys)
 
 
 class CachedResults:
@@ -59,11 +76,9 @@ class CachedResults:
         """Empty each cache that has a result of a discarded step, or of another instance."""
         for name, cache in self._caches.items():
             cache.checksums = dict(tree.get(TREE_KEY, {}).get(name, {}))
-            cache.statistics, cache.results = None, {}
+            cache.statistics, cache.results, cache.versions = None, {}, {}
             results = self._list_late_results(cache)
-            if any(
-                cache.checksums.get(call) != checksum for _, call, checksum in self._hash_results(results)
-            ):
+            if any(cache.checksums.get(x.call) != x.checksum for x in self._hash_results(results)):
                 cache.function.cache_clear()
             else:
                 cache.results = {key: (x, None) for key, x in results.items()}
@@ -72,8 +87,8 @@ class CachedResults:
         """Return the entry of a tree. Raise `TaskError` if a result differs from an earlier leader's."""
         for cache in self._caches.values():
             statistics = cache.function.cache_info()
-            is_changed = self._has_clearing_code or cache.statistics != statistics[1:]
-            if is_changed and statistics.currsize <= MAX_RESULT_COUNT:
+            is_changed = cache.discard_changed_hashes() or cache.statistics != statistics[1:]
+            if (is_changed or self._has_clearing_code) and statistics.currsize <= MAX_RESULT_COUNT:
                 self._update_checksums(cache)
             cache.statistics = statistics[1:]
         checksums = {name: cache.checksums for name, cache in self._caches.items() if cache.checksums}
@@ -84,11 +99,12 @@ class CachedResults:
         kept = {key: entry for key, entry in previous.items() if results.get(key, cache) is entry[0]}
         for key in previous.keys() - kept.keys():
             cache.checksums.pop(previous[key][1] or "", None)
+        cache.versions = {key: pairs for key, pairs in cache.versions.items() if key in kept}
         cache.results = {key: kept.get(key, (result, None)) for key, result in results.items()}
         unhashed = {key: result for key, (result, call) in cache.results.items() if call is None}
         is_stable = not self._has_clearing_code
         cache.results |= {key: (x, "") for key, x in unhashed.items() if is_stable or key in kept}
-        for key, call, checksum in self._hash_results(unhashed):
+        for key, call, checksum, numbers in self._hash_results(unhashed):
             if cache.checksums.get(call, checksum) != checksum and key not in kept:
                 raise TaskError(
                     f"the cached function {_get_name(cache.function)} has another result than before a "
@@ -97,14 +113,16 @@ class CachedResults:
                 )
             if is_stable or key in kept:  # A result that each step discards is no state.
                 cache.results[key] = unhashed[key], call
-                cache.checksums.setdefault(call, checksum)
+                cache.checksums[call] = checksum
+                tensors = (x for x in numbers if isinstance(x, torch.Tensor) and not x.is_inference())
+                cache.versions[key] = [(x, x._version) for x in tensors]
 
     def _list_late_results(self, cache: _Cache) -> dict[object, object]:
         results = list_cached_results(cache.function).items()
         return {key: result for key, result in results if key not in cache.initial_keys}
 
-    def _hash_results(self, results: dict[object, object]) -> Iterator[tuple[object, str, bytes]]:
-        """Yield the key, the call and the checksum of each result that has numbers of its own."""
+    def _hash_results(self, results: dict[object, object]) -> Iterator[_HashedResult]:
+        """Yield an item for each result that has numbers of its own."""
         if not results:
             return
         get_names = functools.cache(
@@ -121,7 +139,7 @@ class CachedResults:
             ]
             numbers = [] if None in arguments else self._list_numbers(result)
             if numbers and (content := try_encode(numbers)):
-                yield key, str(arguments), hashlib.sha256(content).digest()[:16]
+                yield _HashedResult(key, str(arguments), hashlib.sha256(content).digest()[:16], numbers)
 
     def _list_numbers(self, result: object) -> list[object]:
         """Omit the model's own tensors, which a restore covers, and a list of numbers, which may be a log."""
