@@ -2,7 +2,7 @@
 
 Found by a review of the manual. Until it had caught up, it exchanged logs with a removed replica on its peer port.
 
-**Cause.** Only the state directory had the new set of replicas. The bundle from `new-replicas`, which the guide named as the remedy, has the set of the change's first phase, so it did not help either.
+**Cause.** Only the state directory had the new set of replicas. The bundle from `new-replicas`, which the guide named as the remedy, is written before the change is complete, so it could lack the removal too.
 
 **Fix.** When a change that removes a replica is complete, each kept replica writes the set to its `bundle.json`, as the operator does. The recovery already supported such a bundle, from `gpsl reissue --replica`.
 The revocation lists of a removed replica are judged by the same set, so they no longer count after a restore of one disk.
