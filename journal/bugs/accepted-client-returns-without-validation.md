@@ -14,8 +14,8 @@ Rejected: no return while the evaluation is open, which only moves the second ho
 **Test.** tests/client/test_return_offer.py.
 
 **Cost.** One field in client protocol 4. A validation set that loads, but whose pass fails with an outage, still needs a second acceptance.
-The client enters each new epoch with its training data alone, so a validation file that stays missing needs one acceptance in each epoch, or `gpsl clients drop`.
 
-**Open.** An independent test of the clients confirmed that (`missing_validation_file`: 3 acceptances in 3 epochs, each on record, as in 0.3.0).
-A fix needs the same field in `InventoryRequest`, and would keep the client's readable training data out of every later epoch. It was not attempted.
+**A second form.** The client entered each new epoch with its training data alone, so a validation file that stayed missing needed an acceptance in each one (`missing_validation_file`, found by an independent test of the clients).
+The run's state now keeps the acceptance until an evaluation covers that client. Until then its failure counts as an empty validation set: it trains, and each result lists it as missing.
+Keeping it out of later epochs was rejected, because its training data is readable. The cost is one field in snapshot 8, and one more exception to the rule that such an evaluation covers all present clients.
 Test: `test_missing_validation_set_needs_one_acceptance`.

@@ -264,3 +264,16 @@ def test_only_a_visible_file_of_the_tasks_directory_is_found_by_name(tmp_path):
     names = "tables/a", "absent", ".env", "../outside", str(tmp_path / "outside")
     paths = [find_own_file(name, TASK_MODULES.get_code(TASK_NAME).files) for name in names]
     assert paths == [tmp_path / "x/tables/a", None, None, None, None]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the marker of an output is permanent")
+def test_former_output_is_compared_once_the_task_only_reads_it(tmp_path):
+    constructor = "(HERE / 'counts').exists() and (HERE / 'counts').read_text()"
+    source = build_source(
+        module="def write_counts(): (HERE / 'counts').write_text('1')", constructor=constructor
+    )
+    with install_files(tmp_path, source):
+        build_models()
+        sys.modules["study_task"].write_counts()
+    digests = read_digests(tmp_path, build_source(constructor=constructor) | {"counts": "22"})
+    assert digests["counts"] != UNCOMPARED_DIGEST

@@ -18,6 +18,7 @@ from gpsl.replica.coordinator.evaluation import (
     Evaluation,
     select_checkpoint,
 )
+from gpsl.replica.coordinator.session_events import _handle_client_event
 from gpsl.replica.messages import trainer_messages as trainer
 from gpsl.settings import RunSettings, TrainingSettings
 from tests.cli.image_task import IMAGE_SIZE
@@ -39,6 +40,20 @@ def test_only_a_disconnected_client_of_a_finished_run_gets_a_shorter_timeout(is_
     timeout_s = leader.run.settings.cluster.departure_timeout_s
     timeout_s = DISCONNECTED_TIMEOUT_S if is_finished_run and not is_connected else timeout_s
     for leader.now, is_finished in ((timeout_s - 1, False), (timeout_s + 1, True)):
+        evaluation.check_completion()
+        assert (trainer.FinishEvaluation(7, 0, list(CLIENTS), True) in leader.trainer_requests) is is_finished
+
+
+@pytest.mark.parametrize("is_training", [False, True])
+def test_load_report_of_an_awaited_client_is_progress(is_training):
+    leader = Leader(depth=1)
+    evaluation = Evaluation(7, leader.run, leader.run.latest_checkpoint, leader, leader.sessions)
+    evaluation.handle_trainer_reply(trainer.EvaluationBegun(7, memoryview(leader.weights)))
+    timeout_s = leader.run.settings.cluster.departure_timeout_s
+    leader.now = timeout_s - 1
+    run_leader = Mock(run=leader.run, evaluation=evaluation, pipeline=Mock() if is_training else None)
+    _handle_client_event(run_leader, CLIENTS[0], wire.DatasetLoaded(1.0))
+    for leader.now, is_finished in ((timeout_s + 1, False), (2 * timeout_s, True)):
         evaluation.check_completion()
         assert (trainer.FinishEvaluation(7, 0, list(CLIENTS), True) in leader.trainer_requests) is is_finished
 

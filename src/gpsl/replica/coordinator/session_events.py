@@ -155,7 +155,7 @@ def _handle_client_event(leader: RunLeader, client: int, event: wire.ClientEvent
         case wire.DatasetLoaded():
             timeout_s = leader.run.settings.cluster.departure_timeout_s
             leader.membership.timers.record_load(client, event.duration_s, timeout_s)
-            if leader.evaluation and not leader.pipeline:
+            if leader.evaluation:
                 leader.evaluation.record_transfer(client)
         case wire.ReturnRequest():
             if event.blocked_s >= leader.run.settings.cluster.departure_timeout_s:
