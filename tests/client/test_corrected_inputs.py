@@ -25,7 +25,6 @@ class SkewedSamples(NumberedSamples):
         return inputs, number
 
 
-@pytest.mark.xfail(strict=True, raises=SampleListChangedError, reason="only the probes identify the rows")
 @pytest.mark.parametrize("has_ids", [True, False])
 def test_corrected_unit_of_a_skewed_column_is_accepted(tmp_path, has_ids):
     worker = start_worker(tmp_path, load_dataset=lambda _: SkewedSamples(has_ids, 10_000))

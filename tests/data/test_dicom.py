@@ -312,3 +312,9 @@ def test_lack_of_memory_is_corruption_only_for_a_frame_of_other_dimensions(monke
 def test_marker_above_the_high_bit_of_a_lossy_syntax_stays_bright():
     frame = imagecodecs.jpeg2k_encode(np.where(PIXELS_12 == 4095, 65535, PIXELS_12).astype("u2"))
     assert_dicom_decodes(build_dicom(PIXELS_12, bits=12, compression=uid.JPEG2000, frame=frame))
+
+
+@pytest.mark.parametrize("compression", [uid.JPEGLosslessSV1, uid.JPEGLSLossless, uid.JPEG2000Lossless])
+def test_signed_jpeg_frame_starts_at_bit_0_whatever_the_high_bit(compression):
+    frame = ENCODERS[compression](SIGNED_12.astype(np.uint16) & 0x0FFF)
+    assert_dicom_decodes(build_dicom(SIGNED_12, bits=12, compression=compression, frame=frame, HighBit=15))

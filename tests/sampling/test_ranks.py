@@ -1,8 +1,10 @@
+from unittest.mock import Mock
+
 import numpy as np
 import pytest
 
 from gpsl.sampling import permutation
-from gpsl.sampling.permutation import build_sample_order
+from gpsl.sampling.permutation import build_sample_order, find_sample_ranks
 from gpsl.sampling.ranks import CHECKSUM_MODULUS, compute_row_checksum, convert_positions_to_ranks
 
 
@@ -25,3 +27,11 @@ def test_samples_with_equal_sort_keys_keep_their_order(monkeypatch):
     monkeypatch.setattr(permutation, "_draw_sort_keys", lambda length, _: np.arange(length, dtype="<u8") % 3)
     expected = sorted(range(3000), key=lambda index: index % 3)
     assert permutation.build_sample_order(3000, 0, 0, 0).tolist() == expected
+
+
+@pytest.mark.parametrize("index_count", [32, 33, 1000])
+def test_ranks_of_many_samples_take_no_pass_for_each(monkeypatch, index_count):
+    order = build_sample_order(1000, 3, 1, 2)
+    monkeypatch.setattr(np, "count_nonzero", count_nonzero := Mock(wraps=np.count_nonzero))
+    assert find_sample_ranks(1000, 3, 1, 2, order[:index_count].tolist()) == list(range(index_count))
+    assert count_nonzero.call_count <= 64

@@ -19,7 +19,7 @@ from gpsl.client.datasets.dataset_source import DatasetSource
 from gpsl.client.datasets.inventory import InventoryTaker
 from gpsl.client.datasets.load_scopes import LoadScopes
 from gpsl.client.datasets.open_epochs import OpenEpochs
-from gpsl.client.datasets.sample_order import get_orders_directory
+from gpsl.client.datasets.sample_order import delete_other_runs, get_orders_directory
 from gpsl.client.datasets.unreadable_samples import (
     discard_failed_datasets,
     identify_request,
@@ -43,7 +43,7 @@ from gpsl.client.passes.read_ahead import ReadAhead
 from gpsl.client.passes.sealed_gradients import SealedGradients
 from gpsl.client.passes.sealed_labels import SealedLabels
 from gpsl.client.passes.window_recheck import WindowRechecker
-from gpsl.client.prefetch.recheck import Rechecker
+from gpsl.client.prefetch.recheck import LOST_UPLOADS_NAME, Rechecker
 from gpsl.client.prefetch.row_uploader import RowUploader
 from gpsl.client.records import (
     CHAIN_FILE_NAME,
@@ -100,11 +100,12 @@ class ClientWorker:
         run_directory.mkdir(parents=True, exist_ok=True)
         self._announcement = announcement
         self._write_run_markers()  # Opening the chain syncs the directory.
-        has_served = announcement.has_been_member and announcement.link_count > 1
-        if has_served and not (
+        if announcement.has_been_member and not (
             (run_directory / CHAIN_FILE_NAME).exists() or list_record_files(run_directory)
         ):
-            (run_directory / LOST_RECORDS_NAME).touch()
+            (run_directory / LOST_UPLOADS_NAME).touch()
+            if announcement.link_count > 1:
+                (run_directory / LOST_RECORDS_NAME).touch()
         self.fingerprint = engine.fingerprint
         self._chain_files = ChainFiles(run_directory, announcement.run_id, syncs_records)
         self.chain = ClientChain(announcement.run_id, self._chain_files)
@@ -112,6 +113,8 @@ class ClientWorker:
         self._sealed_labels = SealedLabels(run_directory)
         self._sealed_gradients = SealedGradients(state_directory, announcement.run_id, announcement.task_key)
         self._engine = engine
+        earlier_run_ids = announcement.previous_run_id, announcement.last_training_run_id or b""
+        delete_other_runs(state_directory, (announcement.run_id, *earlier_run_ids))
         scopes = LoadScopes(
             get_orders_directory(state_directory, announcement.run_id), announcement.code_key, is_within_hours
         )
@@ -174,6 +177,7 @@ class ClientWorker:
         if not os.access(self._chain_path, os.F_OK):
             restore_run_directory(self._run_directory, self.chain)
             self._write_run_markers()
+            (self._run_directory / LOST_UPLOADS_NAME).touch()  # This process still knows its uploads.
 
     def _write_run_markers(self) -> None:
         write_previous_run_id(self._run_directory, self._announcement.previous_run_id)
@@ -187,6 +191,7 @@ class ClientWorker:
     def record_progress(self, progress: RowProgress) -> None:
         self._epochs.set_training_epoch(progress.epoch)
         self._rechecker.remove_epochs(progress.epoch)
+        self._rechecker.update_lost_epochs(progress.stored_ranks)
         self._restore_records()
         keys = self._engine.training.get_order_seed(), self._source.client_index
         self._progress_records.append_record(

@@ -113,6 +113,13 @@ def _clear_unused_bits(pixels: Pixels, dataset: pydicom.Dataset) -> tuple[Pixels
         return pixels, pixels
     allocated_bits, stored_bits = 8 * pixels.itemsize, int(dataset.BitsStored)
     used_bits = min(max(int(_get_number(dataset, "HighBit", 0)) + 1, stored_bits), allocated_bits)
+    is_signed_jpeg = is_compressed and not is_rle and pixels.dtype.kind == "i"
+    if (
+        is_signed_jpeg
+        and _fits_bits(pixels, stored_bits)
+        and _has_bits_below(pixels, used_bits - stored_bits)
+    ):
+        used_bits = stored_bits  # A JPEG frame has its sign in bit BitsStored - 1, whatever HighBit says.
     is_lossy = dataset.file_meta.TransferSyntaxUID in _LOSSY_TRANSFER_SYNTAXES
     if is_lossy and (pixels.dtype.kind == "u" or pixels.min() < 0):  # The decoder has extended any sign.
         pixels = _remove_overshoot(pixels, used_bits, dataset)
@@ -122,6 +129,16 @@ def _clear_unused_bits(pixels: Pixels, dataset: pydicom.Dataset) -> tuple[Pixels
     if pixels.dtype.kind == "u" and is_compressed and not is_rle:
         return pixels, pixels  # The values of a JPEG frame start at bit 0.
     return pixels, pixels >> (used_bits - stored_bits) if used_bits > stored_bits else pixels
+
+
+def _has_bits_below(pixels: Pixels, bit_index: int) -> bool:
+    return bit_index > 0 and bool((pixels & (2**bit_index - 1)).any())
+
+
+def _fits_bits(pixels: Pixels, bit_count: int) -> bool:
+    """Return whether signed `pixels` have `bit_count` bits, with or without an extended sign."""
+    low = -(2 ** (bit_count - 1)) if pixels.min() < 0 else 0
+    return low <= int(pixels.min()) and int(pixels.max()) < low + int(2**bit_count)
 
 
 def _remove_overshoot(pixels: Pixels, declared_bits: int, dataset: pydicom.Dataset) -> Pixels:

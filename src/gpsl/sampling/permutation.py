@@ -9,6 +9,8 @@ import numpy as np
 from gpsl.sampling.draws import Array
 
 INDEX_DTYPE = np.dtype("<u4")
+MAX_COUNTED_RANKS = 32
+"""For more indices, one sort is faster than one pass over all sort keys for each."""
 
 
 def build_sample_order(
@@ -71,7 +73,11 @@ def compute_head_ranks(
 def find_sample_ranks(
     sample_count: int, seed: int, epoch: int, client: int, indices: Sequence[int]
 ) -> list[int]:
-    """Return the positions of the sample `indices` in the order without a head. It sorts nothing."""
+    """Return the positions of the sample `indices` in the order without a head."""
+    if len(indices) > MAX_COUNTED_RANKS:
+        ranks = np.empty(sample_count, INDEX_DTYPE)
+        ranks[build_sample_order(sample_count, seed, epoch, client)] = np.arange(sample_count)
+        return list(map(int, ranks[list(indices)]))
     values = _draw_sort_keys(sample_count, f"gpsl/order/{seed}/{epoch}/{client}")
     return [
         int(

@@ -41,12 +41,18 @@ class ContentProbes(NamedTuple):
     """The largest absolute value of the probed inputs, to two digits: the exact one is a sample's."""
     label_magnitude: float
     """The median of the samples' largest nonzero floating-point labels, which a rare value cannot raise."""
+    column_values: bytes
+    """See `_project_standardized_columns`."""
+
+
+def list_probed_rows(samples: SampleList) -> Array:
+    count = min(samples.sample_count, PROBE_COUNT)
+    return samples.get_rows(np.linspace(0, samples.sample_count - 1, count, dtype=int))
 
 
 def probe_content(loader: SampleLoader, samples: SampleList) -> ContentProbes:
-    indices = np.linspace(0, samples.sample_count - 1, min(samples.sample_count, PROBE_COUNT), dtype=int)
-    rows, values, magnitude = samples.get_rows(indices), [], 0.0
-    label_magnitudes = []
+    rows, values, magnitude = list_probed_rows(samples), [], 0.0
+    label_magnitudes, input_rows = [], []
     with loader.prefetch_rows(rows):
         for row in rows:
             try:
@@ -54,6 +60,7 @@ def probe_content(loader: SampleLoader, samples: SampleList) -> ContentProbes:
             except Exception:  # Training reports the sample when it reaches it.
                 values.append(UNREADABLE)
             else:
+                input_rows.append(_select_values(inputs))
                 values.append(_project_inputs(inputs))
                 magnitude = max(magnitude, measure_magnitude(inputs))
                 if labels.is_floating_point():  # An integer may be the index of any class.
@@ -61,7 +68,12 @@ def probe_content(loader: SampleLoader, samples: SampleList) -> ContentProbes:
     if 0 in label_magnitudes:
         label_magnitudes = _probe_nonzero_labels(loader, samples)
     label_magnitude = statistics.median_low(label_magnitudes or [0.0])
-    return ContentProbes(np.array(values, np.int8).tobytes(), float(f"{magnitude:.2g}"), label_magnitude)
+    return ContentProbes(
+        np.array(values, np.int8).tobytes(),
+        float(f"{magnitude:.2g}"),
+        label_magnitude,
+        _project_standardized_columns(input_rows),
+    )
 
 
 def probe_recurring_magnitude(loader: SampleLoader, samples: SampleList) -> float:
@@ -115,10 +127,26 @@ def _load_readable_batches(loader: SampleLoader, rows: Array) -> list[tuple[Any,
     return [batch for row in single_rows for batch in _load_readable_batches(loader, row)]
 
 
-def _project_inputs(inputs: Any) -> int:
+def _project_standardized_columns(input_rows: list[Array]) -> bytes:
+    """Return probes that no change of a column's unit affects, or b"" unless all inputs have one size."""
+    if len(input_rows) < PROBE_COUNT or len(set(map(len, input_rows))) > 1:
+        return b""
+    table = np.stack(input_rows)
+    if not (table := table[:, np.ptp(table, axis=0) > 0]).size:
+        return b""
+    table = (table - table.mean(axis=0)) / table.std(axis=0)
+    projections = table @ _draw_direction()[: table.shape[1]] / np.sqrt(table.shape[1])
+    return bytes(np.rint(UNITS_PER_DEVIATION * projections).clip(-127, 127).astype(np.int8))
+
+
+def _select_values(inputs: Any) -> Array:
     tensors = [tensor.flatten().double() for tensor in iterate_tensors(inputs)]
     values = torch.cat([*tensors, torch.zeros(0)]).numpy(force=True)
-    values = values[:: len(values) // MAX_PROJECTED_VALUES + 1]
+    return values[:: len(values) // MAX_PROJECTED_VALUES + 1].copy()
+
+
+def _project_inputs(inputs: Any) -> int:
+    values = _select_values(inputs)
     if len(values) == 0 or not (norm := np.linalg.norm(values := values - values.mean())):
         return 0
     projection = values @ _draw_direction()[: len(values)] / norm

@@ -24,10 +24,11 @@ import torch
 from msgspec.structs import replace
 from torch.utils.data import Dataset
 
-from gpsl.client.datasets.content_probes import is_other_content, probe_content
-from gpsl.client.datasets.dataset_layers import copy_wrappers, has_row_numbers_as_ids
+from gpsl.client.datasets.content_probes import count_changed_probes, is_other_content, probe_content
+from gpsl.client.datasets.dataset_layers import copy_wrappers, has_numbered_file_names, has_row_numbers_as_ids
 from gpsl.client.datasets.dataset_parts import DatasetParts, find_dataset_parts
 from gpsl.client.datasets.dataset_source import DatasetSource
+from gpsl.client.datasets.id_proofs import has_other_ids
 from gpsl.client.datasets.row_reader import RowReader
 from gpsl.client.datasets.sample_list import (
     MISSING_ROW,
@@ -336,6 +337,7 @@ class OpenEpochs:
         samples = current_list.resolve_digest(
             allocation.digest, allocation.sample_count, self.lists_directory
         )
+        lacks_salt = samples is current_list and samples.digest != allocation.digest
         known_probes = data.content_probes if current_list is data.current_list else b""
         list_id = allocation.digest, allocation.content_probes
         is_inventoried = bool(known_probes) and list_id == (current_list.digest, known_probes)
@@ -348,12 +350,20 @@ class OpenEpochs:
             raise DataError(f"its dataset has none of the {len(rows)} samples of epoch {allocation.epoch}")
         needs_magnitude = allocation.max_label_magnitude and not known_probes
         if needs_magnitude or allocation.content_probes not in (b"", known_probes):
-            content_probes, magnitude, data.label_magnitude = probe_content(data.loader, samples)
+            content_probes, magnitude, data.label_magnitude, column_probes = probe_content(
+                data.loader, samples
+            )
             # Inputs above the limit must be corrected, and may then no longer match their probes.
             is_corrected = (
                 magnitude <= (allocation.max_input_magnitude or -1) < (allocation.probe_magnitude or 0)
             )
-            if is_other_content(allocation.content_probes, content_probes) and not is_corrected:
+            is_replaced = is_other_content(allocation.content_probes, content_probes) and not is_corrected
+            if is_replaced and allocation.max_input_magnitude:  # The limit may concern other rows.
+                is_replaced = not self.orders.has_same_columns(allocation, column_probes)
+            if lacks_salt and not is_replaced:  # Another id shifts only the indices between two ids.
+                changed_count, _ = count_changed_probes(allocation.content_probes, content_probes)
+                is_replaced = changed_count > 0 or has_other_ids(data.loader, samples, allocation)
+            if is_replaced:
                 raise SampleListChangedError("the samples are not those that were committed for this epoch")
         if not is_inventoried and data.checked_list_id != list_id:
             self.orders.check_order(data.loaded_dataset, samples, allocation)
@@ -435,7 +445,7 @@ class OpenEpochs:
         open_logs = self._use_log, *(data.use_log for data in self.data_by_epoch.values())
         self._use_log = next((log for log in open_logs if log and log.path == path), None)
         if self._use_log is None:
-            self._use_log = UseLog(path, self._is_synced)
+            self._use_log = self.orders.open_use_log(allocation, self._is_synced)
         return self._use_log
 
 
@@ -467,5 +477,6 @@ def _convert_load_errors() -> Iterator[None]:
 
 def needs_use_log(dataset: Dataset[Any], ids: Sequence[str] | None) -> bool:
     """Return whether a client loads each sample of `dataset` a second time, to log its fingerprint."""
-    has_fixed_order = getattr(dataset, "has_fixed_order", False)
-    return not has_fixed_order and (ids is None or has_row_numbers_as_ids(dataset, ids))
+    if getattr(dataset, "has_fixed_order", False):
+        return False
+    return ids is None or has_row_numbers_as_ids(dataset, ids) or has_numbered_file_names(dataset, ids)

@@ -1,14 +1,17 @@
 """Keeps each index of a committed sample list on its sample, or refuses the list."""
 
-from collections.abc import Callable, Sequence
+import contextlib
+import shutil
+from collections.abc import Callable, Collection, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
 
-from gpsl.client.datasets.content_probes import count_changed_probes, probe_content
+from gpsl.client.datasets.content_probes import PROBE_COUNT, count_changed_probes, probe_content
 from gpsl.client.datasets.dataset_parts import DatasetParts, match_parts, probe_parts
+from gpsl.client.datasets.id_proofs import create_id_proof
 from gpsl.client.datasets.order_proofs import (
     OrderRecord,
     check_proof,
@@ -39,6 +42,15 @@ def get_orders_directory(state_directory: Path, run_id: bytes) -> Path:
     return state_directory / SAMPLE_ORDERS_DIRECTORY_NAME / run_id.hex()
 
 
+def delete_other_runs(state_directory: Path, kept_run_ids: Collection[bytes]) -> None:
+    """Delete the use logs and order records of all other runs. Without them, unchanged data continues."""
+    kept_names = {run_id.hex() for run_id in kept_run_ids}
+    for name in (SAMPLE_ORDERS_DIRECTORY_NAME, USE_LOGS_DIRECTORY_NAME):
+        for directory in (state_directory / name).glob("*"):
+            if directory.name not in kept_names:
+                shutil.rmtree(directory, ignore_errors=True)
+
+
 class SampleOrders:
     def __init__(
         self,
@@ -55,15 +67,17 @@ class SampleOrders:
     def record_inventory(
         self, dataset: LoadedDataset, samples: SampleList, allocation: Allocation, previous: Allocation | None
     ) -> bytes:
-        """Return the content probes of `allocation`, followed by a proof if `dataset` needs one."""
+        """Return the content probes of `allocation`, followed by an order proof or an id proof."""
         if not (dataset.needs_use_log or dataset.parts):
-            return allocation.content_probes
+            return allocation.content_probes + create_id_proof(dataset.loader, samples)
         probes = allocation.content_probes
         fingerprints = self._open_fingerprints(dataset.loader) if dataset.needs_use_log else None
         if (indices := _select_proved_indices(dataset, samples)) is not None:
             former = decode_proof(previous) if previous and previous.digest == samples.digest else None
             proof = create_proof(dataset.loader, samples.get_rows(indices), self._salt, fingerprints, former)
             probes += proof.encode_proof()
+        else:
+            probes += create_id_proof(dataset.loader, samples)
         allocation = replace(allocation, content_probes=probes)
         if fingerprints:
             self._create_log_file(allocation)
@@ -76,6 +90,19 @@ class SampleOrders:
             )
         self._write_record(dataset, samples, allocation, True)
         return probes
+
+    def save_column_probes(self, allocation: Allocation, column_probes: bytes) -> None:
+        with contextlib.suppress(OSError):  # The client then departs after a correction of a unit.
+            self._get_column_file(allocation).write_value(column_probes)
+
+    def has_same_columns(self, allocation: Allocation, column_probes: bytes) -> bool:
+        """Return whether the probed inputs of `allocation` have changed only in their columns' units."""
+        saved = self._get_column_file(allocation).read_value() or b""
+        return count_changed_probes(saved, column_probes) == (0, PROBE_COUNT)
+
+    def open_use_log(self, allocation: Allocation, is_synced: bool) -> UseLog:
+        name = get_log_name(allocation)
+        return UseLog(self._logs_directory / name, is_synced, self.directory / f"{name}.copy")
 
     def rename_ids(
         self, dataset: LoadedDataset, ids: Sequence[str] | None, allocation: Allocation, must_be_certain: bool
@@ -108,6 +135,7 @@ class SampleOrders:
         record = self._get_file(allocation).read_value()
         is_complete = record.has_complete_use_log if record else decode_proof(allocation) is None
         has_use_log = is_complete and (self._logs_directory / _get_record_name(allocation)).exists()
+        has_use_log = has_use_log and not self.open_use_log(allocation, is_synced=False).lost_entry_count
         has_shared_ids = dataset.parts is not None and dataset.parts.has_shared_ids
         needs_proof = (dataset.needs_use_log and not has_use_log) or (has_shared_ids and not record)
         if needs_proof and not self.has_same_inputs(dataset, samples, allocation):
@@ -175,6 +203,10 @@ class SampleOrders:
 
     def _get_snapshot_path(self, allocation: Allocation) -> Path:
         return self.directory / f"{_get_record_name(allocation)}.snapshot"
+
+    def _get_column_file(self, allocation: Allocation) -> StateFile[bytes]:
+        name = _get_record_name(replace(allocation, content_probes=allocation.content_probes[:PROBE_COUNT]))
+        return StateFile(self.directory / f"{name}.columns", bytes, is_synced=False)
 
     def _get_file(self, allocation: Allocation) -> StateFile[OrderRecord]:
         """The file is not synced: without it, unchanged data still continues."""

@@ -5,10 +5,12 @@ before it sends that row. If an input recurs under another index, the earlier in
 still has the input, the two samples are duplicates. Otherwise the sample has moved, and is not sent.
 N uses without a repetition omit none of N samples, so no pass over the whole dataset is needed.
 A log from a backup lacks the later uses. They are restored from a *snapshot*, which the inventory has saved.
+A damaged record is read from the log's *copy*, an unsynced file that has each record at the same offset.
 
-Format 1 of both is a sequence of `gpsl.storage.records` of equal size, whose payload is `_ENTRY`.
+Format 1 of all three is a sequence of `gpsl.storage.records` of equal size, whose payload is `_ENTRY`.
 """
 
+import contextlib
 import functools
 import hashlib
 import logging
@@ -77,9 +79,9 @@ def delete_old_logs(directory: Path, first_epoch: int) -> None:
 class UseLog:
     """The samples that a client has loaded for training under one allocation."""
 
-    def __init__(self, path: Path, is_synced: bool) -> None:
-        self.path, self._is_synced = path, is_synced
-        self._entries = _read_entries(path)
+    def __init__(self, path: Path, is_synced: bool, copy_path: Path | None = None) -> None:
+        self.path, self._is_synced, self._copy_path = path, is_synced, copy_path
+        self._entries, self.lost_entry_count = _read_entries(path, copy_path)
         self._written_bytes = len(self._entries)
         self._indices_by_input: dict[bytes, tuple[int, ...]] = {}
         """The indices to load again when the input recurs. Each is loaded once, so duplicates take linear
@@ -160,7 +162,7 @@ class UseLog:
         """Log those of `indices` that have no entry with their fingerprints from `save_snapshot`."""
         self.is_restored = True
         if missing := set(self._list_missing_indices(indices)):
-            entries = _ENTRY.iter_unpack(_read_entries(snapshot_path))
+            entries = _ENTRY.iter_unpack(_read_entries(snapshot_path)[0])
             self._entries += b"".join(_ENTRY.pack(*entry) for entry in entries if entry[1] in missing)
             self._indices_by_input = _group_by_input(entry[1:] for entry in _ENTRY.iter_unpack(self._entries))
 
@@ -173,16 +175,29 @@ class UseLog:
             create_directory(self.path.parent.parent)
             create_directory(self.path.parent)
         starts = range(self._written_bytes, len(self._entries), _ENTRY.size)
+        records = b"".join(encode_record(bytes(self._entries[i : i + _ENTRY.size])) for i in starts)
         with self.path.open("ab") as file:
-            if torn_bytes := file.tell() % _RECORD_BYTES:
-                file.truncate(file.tell() - torn_bytes)
-            file.writelines(encode_record(bytes(self._entries[i : i + _ENTRY.size])) for i in starts)
+            offset = file.tell() - file.tell() % _RECORD_BYTES
+            if offset < file.tell():
+                file.truncate(offset)
+            self._write_copy(records, offset)
+            file.write(records)
             file.flush()
             if self._is_synced:
                 os.fdatasync(file.fileno())
                 if is_new_file:
                     LocalFileSystem(self.path.parent).sync("")
         self._written_bytes = len(self._entries)
+
+    def _write_copy(self, records: bytes, offset: int) -> None:
+        """This may fail, because a log with a lost entry is not trusted."""
+        if self._copy_path:
+            with contextlib.suppress(OSError):
+                self._copy_path.parent.mkdir(parents=True, exist_ok=True)
+                with self._copy_path.open("ab") as file:
+                    if file.tell() != offset:
+                        file.truncate(offset)
+                    file.write(records)
 
     def _list_missing_indices(self, indices: Iterable[int]) -> list[int]:
         logged = {index for _, index, _ in _ENTRY.iter_unpack(self._entries)}
@@ -279,15 +294,16 @@ def _group_by_input(fingerprints: Iterable[tuple[int, bytes]]) -> dict[bytes, tu
     return {digest: tuple(indices) for digest, indices in groups.items()}
 
 
-def _read_entries(path: Path) -> bytearray:
-    """A damaged record loses only its own entry."""
-    content = memoryview(path.read_bytes() if path.exists() else b"")
-    records = (content[start : start + _RECORD_BYTES] for start in range(0, len(content), _RECORD_BYTES))
+def _read_entries(path: Path, copy_path: Path | None = None) -> tuple[bytearray, int]:
+    """Also return the number of records that are damaged in both files. Each loses only its own entry."""
+    content, copied = memoryview(path.read_bytes() if path.exists() else b""), b""
+    if copy_path:
+        with contextlib.suppress(OSError):
+            copied = copy_path.read_bytes()
     entries = bytearray()
-    for record in records:
-        entries += next(iterate_records(record), b"")
-    if damaged_count := len(content) // _RECORD_BYTES - len(entries) // _ENTRY.size:
-        logger.warning(
-            "%s has %d damaged records; a reordering may repeat their samples", path, damaged_count
-        )
-    return entries
+    for start in range(0, len(content) - _RECORD_BYTES + 1, _RECORD_BYTES):
+        record = slice(start, start + _RECORD_BYTES)
+        entries += next(iterate_records(content[record]), b"") or next(iterate_records(copied[record]), b"")
+    if lost_count := len(content) // _RECORD_BYTES - len(entries) // _ENTRY.size:
+        logger.warning("%s has %d damaged records", path, lost_count)
+    return entries, lost_count

@@ -7,6 +7,7 @@ Rules:
   have been unchecked for longest, also after a restart.
 - An error counts as a change of all that it hides: a chunk, the rows of a sample list that the client cannot
   reproduce, or those of unreadable upload records. A withdrawn row is requested again, and is not dropped.
+- After a loss of the upload records, each epoch that was allocated before it is withdrawn once.
 - An outage of the whole dataset changes nothing: the rows stay valid, and the next recheck tries again.
 """
 
@@ -36,12 +37,15 @@ from gpsl.client.records import UPLOAD_FILE_PREFIX
 from gpsl.client.state_file import StateFile, StateFileError
 from gpsl.client.upload_records import ChunkState, read_upload_records
 from gpsl.errors import DataError, GpslError, TaskError
+from gpsl.ledger.commands import VALIDATION_EPOCH
 from gpsl.protocol.stored_rows import MAX_CHANGED_RANGES, RowsChanged, StoredRanks, get_recheck_interval_s
 
 logger = logging.getLogger(__name__)
 
 TIME_FRACTION = 0.1
 ROUNDS_FILE_NAME = "recheck-rounds"
+LOST_UPLOADS_NAME = "lost-uploads"
+"""Exists while a replica may hold rows whose upload records were lost."""
 
 
 @dataclasses.dataclass(slots=True)
@@ -66,6 +70,9 @@ class Rechecker:
         self._has_read_records = not any(run_directory.glob(f"{UPLOAD_FILE_PREFIX}-*"))
         self._invalidated_stops: dict[int, int] = {}
         """By epoch, the rank before which this process has seen all rows deleted at once."""
+        self._has_lost_uploads = (run_directory / LOST_UPLOADS_NAME).exists()
+        self._lost_epochs: set[int] | None = None
+        """The epochs to withdraw for that loss. None until the leader has listed them."""
         self._rounds_file = StateFile(run_directory / ROUNDS_FILE_NAME, _SavedRounds, is_synced=False)
         self._saved_rounds = _SavedRounds(0, {})
         with contextlib.suppress(StateFileError):  # That costs only the order of the next rechecks.
@@ -84,6 +91,19 @@ class Rechecker:
                 del chunks[first_rank]
             if start == 0:
                 self._invalidated_stops[epoch] = max(stop, self._invalidated_stops.get(epoch, 0))
+
+    def update_lost_epochs(self, stored_ranks: list[StoredRanks]) -> None:
+        """Call this with all of a `RowProgress`. An epoch that is allocated later has all its records."""
+        if self._has_lost_uploads:
+            epochs = {
+                allocation.epoch
+                for allocation in (stored.allocation for stored in stored_ranks)
+                if self._invalidated_stops.get(allocation.epoch, 0) < allocation.sample_count
+            } - {VALIDATION_EPOCH}
+            self._lost_epochs = epochs if self._lost_epochs is None else epochs & self._lost_epochs
+            if not self._lost_epochs:
+                (self._run_directory / LOST_UPLOADS_NAME).unlink(missing_ok=True)
+                self._has_lost_uploads = False
 
     def remove_epochs(self, first_epoch: int) -> None:
         """Release the states of the epochs before `first_epoch`."""
@@ -145,9 +165,8 @@ class Rechecker:
         epochs, allocation, round_index = self._epochs, stored.allocation, self._round_index
         chunks = self._chunks.setdefault(allocation.epoch, {})
         lacks_states = (
-            not self._has_read_records
-            and self._invalidated_stops.get(allocation.epoch, 0) < allocation.sample_count
-        )
+            not self._has_read_records or allocation.epoch in (self._lost_epochs or ())
+        ) and self._invalidated_stops.get(allocation.epoch, 0) < allocation.sample_count
         if not (stored.ranges or ((chunks or lacks_states) and stored.first_rank < allocation.sample_count)):
             return []
         data = epochs.open_allocation(allocation)
