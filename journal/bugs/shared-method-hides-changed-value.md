@@ -6,12 +6,14 @@ Case `shared_helper_method_hides_schedule`, found by an independent comparison o
 
 **Cause.** A value that the client half's code assigns or increments counted as its own cache or log. The clients' check covers only the writes that their passes make.
 
-**Fix.** `optional_writes.py` finds the names whose every write depends on a caller's argument: under a condition on parameters alone, or as an update by a parameter whose default is 0.
+**Fix.** `optional_writes.py` finds the names whose every write depends on a caller's argument: under a condition on parameters alone, one of which has a false default, or as an update by a parameter whose default is 0.
 The leader watches such a name if the step's own code names the function.
 
 **Rejected.** Counting every function that a step calls as the step's code. A lazy getter or a meter that both sides call would pause the run.
 
-**Limit.** A write under a condition on other state looks like the filling of a cache, and stays unwatched. So does an increment under such a condition.
+**Failed attempt.** Counting a condition on any parameter paused a run whose halves share a logger with `if is_logged: self.step += 1`.
+
+**Limit.** A write under any other condition looks like a cache or a log, and stays unwatched.
 
 **Test.** tests/replica/trainer/test_shared_methods.py.
 

@@ -158,6 +158,14 @@ def test_stale_cache_file_differs_from_the_leaders(tmp_path):
     assert describe_data_difference(stale, expected)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a hidden cache is not recognized")
+def test_client_without_a_hidden_cache_matches_a_restarted_leader(tmp_path):
+    statement = "cache = HERE / '.cache'; cache.exists() or cache.write_text((HERE / 'counts').read_text())"
+    source = build_source(constructor=statement) | {"counts": "1"}
+    restarted = read_shared_digests(tmp_path / "leader", source | {".cache": "1"})
+    assert not describe_data_difference(read_shared_digests(tmp_path / "client", source), restarted)
+
+
 class SetOrderTask(ConfigurableTask):
     def build_client_model(self):
         return build_layer(lambda _, inputs: inputs, columns=list(set("abcdefghijklmnop")))

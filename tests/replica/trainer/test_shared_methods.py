@@ -87,6 +87,14 @@ class ScratchValue(Schedule):
         return 1 + self.step
 
 
+class CallLogger(Schedule):
+    def get_factor(self, is_logged=True):
+        if is_logged:
+            self.step += 1
+        print(self.step)
+        return 1
+
+
 class ScaledLayer(nn.Linear):
     def forward(self, inputs):
         return super().forward(inputs) * self.schedule.get_factor()
@@ -121,8 +129,8 @@ def test_write_that_only_the_steps_argument_selects_pauses_the_run(monkeypatch, 
     assert run.completed_steps == CHANGE_STEP - 1
 
 
-@pytest.mark.parametrize("schedule_class", [LazyTable, GrowingTable, ScratchValue])
-def test_cache_that_a_step_fills_through_a_shared_method_is_accepted(schedule_class):
+@pytest.mark.parametrize("schedule_class", [LazyTable, GrowingTable, ScratchValue, CallLogger])
+def test_cache_or_log_that_a_step_fills_through_a_shared_method_is_accepted(schedule_class):
     first, second = (build_run(SharedMethodTask, schedule=schedule_class.__name__) for _ in range(2))
     assert_weights_close(first.train_windows(before_window=fail_over), second.train_windows(), 0)
 

@@ -49,9 +49,9 @@ class _WriteScanner:
             *zip(reversed(positional), reversed(arguments.defaults), strict=False),
             *zip(arguments.kwonlyargs, arguments.kw_defaults, strict=True),
         )
-        self._zero_default_names = {
-            x.arg for x, y in defaults if isinstance(y, ast.Constant) and y.value == 0
-        }
+        constants = {x.arg: default.value for x, default in defaults if isinstance(default, ast.Constant)}
+        self._false_default_names = {name for name, value in constants.items() if not value}
+        self._zero_default_names = {name for name, value in constants.items() if value == 0}
         declarations = (x for x in ast.walk(function) if isinstance(x, ast.Global | ast.Nonlocal))
         self._variable_names = {name for x in declarations for name in x.names}
 
@@ -88,7 +88,9 @@ class _WriteScanner:
         return ((name, is_optional and name not in common_names) for name, is_optional in (*first, *second))
 
     def _is_selector(self, test: ast.expr) -> bool:
-        return all(
+        """Without a false default, the client half probably passes the argument too, as for a log."""
+        names = (node.id for node in ast.walk(test) if isinstance(node, ast.Name))
+        return not self._false_default_names.isdisjoint(names) and all(
             node.id in self._parameter_names
             if isinstance(node, ast.Name)
             else isinstance(node, _SELECTOR_NODE_TYPES)
