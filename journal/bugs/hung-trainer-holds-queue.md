@@ -4,7 +4,7 @@
 
 | Symptom | Cause | Fix |
 | --- | --- | --- |
-| `gpsl run stop` did not release the queue if the Task hung in its load or its evaluation. | Each new trainer repeated the stopped run's final evaluation, with twice the deadline. | For a stopped run, such an operation fails that evaluation once it misses its deadline or has taken 10 minutes. A hung step does not: the next trainer evaluates. |
+| `gpsl run stop` did not release the queue if the Task hung in its load or its evaluation. | Each new trainer repeated the stopped run's final evaluation, with twice the deadline. | For a stopped run, such an operation fails that evaluation once it misses a doubled deadline or has taken 10 minutes. The first miss does not count: one large request after three small ones can cause it. A hung step does not: the next trainer evaluates. |
 | With a row store, the final evaluation waited 24 hours for a clinic that ran `gpsl client --leave` after the last step. | A finished run records that as `RecordLeave`, and the evaluation read only the departures. | It waits 45 s, as for a departed client. |
 
 **Cost.** A stopped run whose load or single evaluation request takes that long has no final metrics. `gpsl evaluate` computes them from its export.

@@ -2,6 +2,7 @@
 
 import pytest
 
+from gpsl.consensus.interface import LeadershipConfirmed
 from gpsl.protocol import operator_messages as api
 from gpsl.replica.coordinator.health.processes import MIN_OPERATION_DEADLINE_S
 from gpsl.replica.messages.trainer_messages import TrainerHeartbeat
@@ -19,7 +20,7 @@ from tests.replica.coordinator.test_operator_requests import Replica
         ("ServerStep", True, False),
     ],
 )
-def test_missed_deadline_fails_the_evaluation_of_a_stopped_run(operation, is_stopped, is_released):
+def test_second_missed_deadline_fails_the_evaluation_of_a_stopped_run(operation, is_stopped, is_released):
     replica = Replica(has_validation=True)
     coordinator = replica.coordinator
     coordinator.replicas, coordinator._reachability.voter_ids = build_set("a"), (0,)
@@ -30,11 +31,16 @@ def test_missed_deadline_fails_the_evaluation_of_a_stopped_run(operation, is_sto
     replica.send_request(api.StartRun(b"second", RunSettings(TrainingSettings(8)), is_queued=True))
     if is_stopped:
         replica.send_request(api.StopRun())
-    if operation == "Prepare":
+    prepared = coordinator.task.prepared
+    for deadline_s in (MIN_OPERATION_DEADLINE_S, 2 * MIN_OPERATION_DEADLINE_S):
+        assert replica.state.run.run_id == b"first"
         coordinator.handle_worker_restart()
-    while replica.now < MIN_OPERATION_DEADLINE_S + 5:
-        assert replica.state.run.run_id == b"first" or replica.now > MIN_OPERATION_DEADLINE_S
-        replica.now += 0.5
-        replica.send_trainer_reply(TrainerHeartbeat(operation, 1, 0.1))
-        coordinator.handle_tick()
+        replica.commit_proposals()
+        if operation != "Prepare":
+            replica.send_trainer_reply(prepared)
+        for _ in range(int(deadline_s + 5) * 2):
+            replica.now += 0.5
+            coordinator.handle_consensus_output(LeadershipConfirmed(0))
+            replica.send_trainer_reply(TrainerHeartbeat(operation, 1, 0.1))
+            coordinator.handle_tick()
     assert (replica.state.run.run_id == b"second") is is_released

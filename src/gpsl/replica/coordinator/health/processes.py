@@ -44,8 +44,9 @@ class HealthMonitor:
 
     @property
     def hung_operation(self) -> str:
-        """The trainer's operation if it has missed its deadline or `FIRST_OPERATION_DEADLINE_S`, or ""."""
-        is_hung = self.trainer_busy_s > min(self._get_deadline_s(), FIRST_OPERATION_DEADLINE_S)
+        """The trainer's operation if it has missed a doubled deadline or `FIRST_OPERATION_DEADLINE_S`."""
+        deadline_s = self._get_deadline_s() if self._deadline_scale > 1 else FIRST_OPERATION_DEADLINE_S
+        is_hung = self.trainer_busy_s > min(deadline_s, FIRST_OPERATION_DEADLINE_S)
         return self._heartbeat.operation if self._heartbeat and is_hung else ""
 
     @property
