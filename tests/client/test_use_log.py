@@ -88,6 +88,30 @@ def test_duplicates_are_loaded_again_in_batches_which_show_a_move(tmp_path):
         request_rows(worker, allocation, range(200, 300))
 
 
+@pytest.mark.parametrize("is_reordered", [False, True])
+def test_next_inventory_does_not_make_a_request_load_all_used_duplicates(tmp_path, is_reordered):
+    class CountedSamples(NumberedSamples):
+        def __getitem__(self, index):
+            loaded_indices.append(index)
+            return NumberedSamples(numbers)[index]
+
+    numbers, loaded_indices = [*range(5)] * 400, []
+    dataset = CountedSamples(numbers)
+    worker = start_worker(tmp_path, 2, load_dataset=lambda _: dataset, load_validation_dataset=lambda _: None)
+    allocation = open_epoch(worker, 0)
+    for start in range(0, 1900, 50):
+        request_rows(worker, allocation, range(start, start + 50))
+    open_epoch(worker, 1)
+    loaded_indices.clear()
+    if is_reordered:
+        numbers.sort()
+        with pytest.raises(SampleListChangedError):
+            request_rows(worker, allocation, range(1900, 1950))
+    else:
+        request_rows(worker, allocation, range(1900, 1950))
+        assert len(loaded_indices) < 500
+
+
 def test_departed_client_returns_only_with_the_former_order(tmp_path):
     allocation, numbers = use_half_of_an_epoch(tmp_path)
     worker = start_table_worker(tmp_path, numbers)

@@ -17,6 +17,7 @@ import logging
 import os
 import struct
 import time
+import weakref
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
@@ -87,6 +88,7 @@ class UseLog:
         """The indices to load again when the input recurs. Each is loaded once, so duplicates take linear
         time."""
         self._refused_indices: Sequence[int] = ()
+        self._checked_loaders = weakref.WeakSet[SampleLoader]()
         self.is_restored = False
 
     @property
@@ -100,6 +102,12 @@ class UseLog:
         must then have kept their labels, and are logged again.
         """
         loader.is_random = bool(loader.is_random)
+        if (
+            loader in self._checked_loaders
+            and not self._refused_indices
+            and self._has_same_inputs(loader, samples)
+        ):
+            return  # The check below makes the next request load every earlier duplicate again.
         entries = [entry[1:] for entry in _ENTRY.iter_unpack(self._entries)]
         logged, self._indices_by_input = dict[int, bytes](entries), _group_by_input(entries)
         indices = list(logged)
@@ -114,6 +122,7 @@ class UseLog:
         if self._refused_indices:
             self.add_samples(loader, samples, self._refused_indices)
             self._refused_indices = ()
+        self._checked_loaders = weakref.WeakSet([loader])
 
     def add_samples(
         self,
@@ -198,6 +207,13 @@ class UseLog:
                     if file.tell() != offset:
                         file.truncate(offset)
                     file.write(records)
+
+    def _has_same_inputs(self, loader: SampleLoader, samples: SampleList) -> bool:
+        """Compare `COMPARED_SAMPLE_COUNT` random entries."""
+        offsets = draw_rows(range(0, len(self._entries), _ENTRY.size), COMPARED_SAMPLE_COUNT)
+        logged = dict[int, bytes](_ENTRY.unpack_from(self._entries, offset)[1:] for offset in offsets)
+        current = self._compute_fingerprints(loader, samples, list(logged), reports_load=True)
+        return not list_changed_inputs(logged, current)
 
     def _list_missing_indices(self, indices: Iterable[int]) -> list[int]:
         logged = {index for _, index, _ in _ENTRY.iter_unpack(self._entries)}
