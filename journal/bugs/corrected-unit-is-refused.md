@@ -1,4 +1,4 @@
-# Open: a client that corrects a skewed column is refused
+# A client that corrected a skewed column was refused
 
 Case `corrected_unit_is_refused`, found by an independent check of outlier-disables-content-check.md. 0.3.0 has it too.
 
@@ -7,7 +7,11 @@ Case `corrected_unit_is_refused`, found by an independent check of outlier-disab
 
 **Cause.** The allocation held the content probes of the uncorrected data.
 
+**Fix.** An inventory also stores, at the client, probes of the 8 inputs with each column standardized. No change of a column's unit affects those. If the ledger's probes differ, all 8 of these must match.
+
 **Attempts, undone.** Omitting the probes whenever the magnitude of all probed samples is too large: a reordered dataset without ids then repeated 235 samples unnoticed, which is worse.
 Omitting them only for a client with ids [had the same effect](row-number-ids-lose-probes.md).
 
-**Test.** `test_corrected_unit_of_a_skewed_column_is_accepted` (`xfail`).
+**Cost.** One file of 10 bytes for each epoch. A client without it, with fewer than 8 samples, or with inputs of several sizes is still refused.
+
+**Test.** `test_corrected_unit_of_a_skewed_column_is_accepted`.

@@ -19,6 +19,6 @@ Three gaps in the reports are older, but mattered little while an inventory was 
 | Count a report's duration toward the next interval | Without a leader, a report would follow every sample. |
 | New connections for each client of a process | Without a leader, each would wait for an interval in turn. |
 
-**Open.** No report interrupts the checks of a new `SampleLoader` (89 samples in the test), a probe of 64 labels, or a chunk of 32 rows, so each must fit in a timeout.
+**[Fixed later](slow-chunk-times-out-client.md).** No report interrupted the checks of a new `SampleLoader` (89 samples in the test), a probe of 64 labels, or a chunk of 32 rows, so each had to fit in a timeout.
 At 0.2 s for a sample, the test therefore failed with timeouts of 4, 10 and 12 s, and uses 20 s.
 The limit applies to the sum over all clients of a process.

@@ -1,11 +1,16 @@
 """A repeated load for corrected labels keeps a Task's own table aligned, and survives a removed row."""
 
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from types import ModuleType
+
 import pytest
 from torch.utils.data import Subset
 
 from gpsl.data import labels_file
+from gpsl.protocol import client_messages as wire
 from tests.cli.image_task import load_images, replace_labels, write_clinic
-from tests.client.test_sample_identity import open_epoch
+from tests.client.test_sample_identity import open_epoch, request_rows
 from tests.client.test_worker import start_worker
 
 
@@ -84,3 +89,65 @@ def test_task_that_wraps_the_images_gets_corrections_only_for_the_same_rows(
     replace_labels(tmp_path, [[name, 1 - first, second] for name, first, second in rows])
     labels_file.allow_label_updates()
     assert labels_file.count_corrections(source.labels_files) == (not is_wrapped)
+
+
+@pytest.mark.parametrize(
+    "reader",
+    [
+        "thread",
+        "polars",
+        pytest.param(
+            "extension",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="its read raises no audit event"
+            ),
+        ),
+    ],
+)
+def test_table_that_a_thread_or_native_code_reads_keeps_matching_rows(tmp_path, monkeypatch, reader):
+    def load_dataset(_):
+        dataset = load_images(tmp_path, "labels.csv")
+        if reader == "thread":
+            with ThreadPoolExecutor(1) as executor:
+                executor.submit((tmp_path / "labels.csv").read_bytes).result()
+        else:
+            monkeypatch.setitem(sys.modules, reader, ModuleType(reader))
+        return dataset
+
+    rows = write_clinic(tmp_path, 12, 6, seed=0)
+    replace_labels(tmp_path, rows[1:])
+    _, repeat_load = open_source(tmp_path, monkeypatch, load_dataset)
+    replace_labels(tmp_path, [[name, 1 - first, second] for name, first, second in rows])
+    labels_file.allow_label_updates()
+    assert len(repeat_load()) == len(rows)
+
+
+def correct_labels(tmp_path, monkeypatch, load_dataset, excluded_count):
+    """Change the first label from 1 to 0, or to -1. Return each sample's first label, or None for a drop."""
+    monkeypatch.setattr(labels_file, "MIN_UPDATE_INTERVAL_S", 0.0)
+    rows = write_clinic(tmp_path, 12, 6, seed=0)
+    replace_labels(tmp_path, [[name, 1, second] for name, _, second in rows])
+    allocation = open_epoch(worker := start_worker(tmp_path, load_dataset=load_dataset), 0)
+    replace_labels(tmp_path, [[row[0], -(index < excluded_count), row[2]] for index, row in enumerate(rows)])
+    replies = [request_rows(worker, allocation, [position]) for position in range(len(rows))]
+    return [
+        None if isinstance(reply, wire.UnreadableSamples) else reply.labels.cast("f")[0] for reply in replies
+    ]
+
+
+def test_filter_by_label_drops_the_excluded_sample_and_corrects_the_others(tmp_path, monkeypatch):
+    def load_dataset(_):
+        dataset = load_images(tmp_path, "labels.csv")
+        return Subset(dataset, (dataset.labels[:, 0] >= 0).nonzero()[:, 0].tolist())
+
+    labels = correct_labels(tmp_path, monkeypatch, load_dataset, excluded_count=1)
+    assert (labels.count(0), labels.count(None)) == (11, 1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="gpsl cannot keep the Task's own table aligned")
+def test_task_that_reads_a_table_itself_gets_corrections_within_the_epoch(tmp_path, monkeypatch):
+    def load_dataset(_):
+        (tmp_path / "labels.csv").read_bytes()
+        return load_images(tmp_path, "labels.csv")
+
+    assert correct_labels(tmp_path, monkeypatch, load_dataset, excluded_count=0) == [0] * 12

@@ -318,3 +318,9 @@ def test_marker_above_the_high_bit_of_a_lossy_syntax_stays_bright():
 def test_signed_jpeg_frame_starts_at_bit_0_whatever_the_high_bit(compression):
     frame = ENCODERS[compression](SIGNED_12.astype(np.uint16) & 0x0FFF)
     assert_dicom_decodes(build_dicom(SIGNED_12, bits=12, compression=compression, frame=frame, HighBit=15))
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it equals a valid file of that shape")
+def test_swapped_dimensions_of_an_uncompressed_image_are_refused():
+    with pytest.raises(ValueError):
+        decode_image(encode_dicom(build_dicom(PIXELS_12, bits=12, Rows=WIDTH, Columns=HEIGHT)), HEIGHT, WIDTH)

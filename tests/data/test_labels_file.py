@@ -172,3 +172,10 @@ def test_file_that_another_process_is_writing_is_not_read(tmp_path, rows, monkey
         process.stdout.readline()
         assert list_labels(dataset) == [None if is_read else 0, 0, 0, 0]
     assert list_labels(dataset) == [None, 0, 0, 0]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it equals a complete file with fewer rows")
+def test_export_that_pauses_for_ten_minutes_removes_no_row(tmp_path, rows):
+    dataset = ImageDataset(tmp_path, CLASSES)
+    rewrite_labels(tmp_path, rows[:2], 600)
+    assert list_labels(dataset) == [0] * 4

@@ -6,6 +6,7 @@ Rules:
 - A repeated load gets the rows of the first one with their current labels, so it splits them as before.
 - That is unsafe if the load has read a table or a sample itself, or if the file has other rows and the Task
   wraps the dataset. Such a load gets no corrections, and a repetition reads the present file.
+  The reads of any thread count. Those of native code are invisible, so the import of such a reader counts.
 - A row is removed only if a complete file lacks it. Its image is then unreadable in every dataset.
 - A missing or invalid file changes nothing. Neither does one that this process has written, because a Task
   may write several tables to one path.
@@ -15,6 +16,7 @@ Rules:
 import contextlib
 import contextvars
 import functools
+import itertools
 import logging
 import math
 import os
@@ -40,9 +42,10 @@ _updates_allowed_at = -math.inf
 _TRACKED_FILES: contextvars.ContextVar[tuple[Sequence["LabelsFile"], list["LabelsFile"]] | None] = (
     contextvars.ContextVar("tracked_labels_files", default=None)
 )
-_OPENED_TABLES: contextvars.ContextVar[set[str] | None] = contextvars.ContextVar(
-    "opened_tables", default=None
-)
+_IS_OWN_READ = contextvars.ContextVar("is_own_read", default=False)
+_running_loads: tuple[set[str], ...] = ()
+"""The tables that any thread has opened during each running load."""
+_NATIVE_READERS = ("polars", "duckdb", "datatable", "pyarrow.csv", "pyarrow.parquet", "pyarrow.dataset")
 _TABLE_SUFFIXES = (".csv", ".tsv", ".txt", ".json", ".xlsx", ".parquet", ".npy", ".npz", ".pkl", ".pt")
 
 
@@ -56,26 +59,30 @@ def allow_label_updates() -> None:
 @contextlib.contextmanager
 def track_labels_files(former_files: Sequence["LabelsFile"] = ()) -> Iterator[list["LabelsFile"]]:
     """Yield the files that the block opens. It gets the rows of `former_files`, an earlier block's result."""
+    global _running_loads
     files: list[LabelsFile] = []
     opened_tables: set[str] = set()
     _observe_opened_tables()
-    token, tables_token = _TRACKED_FILES.set((former_files, files)), _OPENED_TABLES.set(opened_tables)
+    token = _TRACKED_FILES.set((former_files, files))
+    _running_loads += (opened_tables,)
     try:
         yield files
     finally:
         _TRACKED_FILES.reset(token)
-        _OPENED_TABLES.reset(tables_token)
+        _running_loads = tuple(tables for tables in _running_loads if tables is not opened_tables)
+        has_native_reader = any(name in sys.modules for name in _NATIVE_READERS)
         for file in files:
-            file.has_task_table |= bool(opened_tables)
+            file.has_task_table |= bool(opened_tables) or has_native_reader
 
 
 @functools.cache
 def _observe_opened_tables() -> None:
     def handle_event(event: str, arguments: tuple[object, ...]) -> None:
-        if event == "open" and (tables := _OPENED_TABLES.get()) is not None:
+        if event == "open" and _running_loads and not _IS_OWN_READ.get():
             path = os.fsdecode(arguments[0]) if isinstance(arguments[0], str | bytes | os.PathLike) else ""
             if path.lower().endswith(_TABLE_SUFFIXES):
-                tables.add(path)
+                for tables in _running_loads:
+                    tables.add(path)
 
     sys.addaudithook(handle_event)
 
@@ -88,11 +95,11 @@ def count_corrections(files: Sequence["LabelsFile"]) -> int:
 
 def open_labels_file(path: Path, read_table: "functools.partial[LabelTable]") -> "LabelsFile":
     former_files, files = _TRACKED_FILES.get() or ((), [])
-    token = _OPENED_TABLES.set(None)
+    token = _IS_OWN_READ.set(True)
     try:
         table, version = get_write_monitor(path).wait_for_read(read_table)
     finally:
-        _OPENED_TABLES.reset(token)
+        _IS_OWN_READ.reset(token)
     file = former_files[len(files)] if len(files) < len(former_files) else None
     if not (file and file.repeat_read(read_table, table, version)):
         file = LabelsFile(path, read_table, table, version)
@@ -130,6 +137,11 @@ class LabelsFile:
         """Return the first table's rows with their current labels. The Task may modify the result."""
         return self._table._replace(paths=list(self._table.paths), labels=self._table.labels.clone())
 
+    def list_corrected_paths(self) -> set[str]:
+        """Return the paths whose labels differ from those of the last accepted load."""
+        is_corrected = (self._table.labels != self._accepted_labels).any(1)
+        return set(itertools.compress(self._table.paths, is_corrected.tolist()))
+
     def end_correction(self, is_accepted: bool) -> None:
         """After a rejected load, every repetition gets the labels of the last accepted one."""
         if is_accepted:
@@ -142,7 +154,7 @@ class LabelsFile:
 
     def is_removed(self, path: str) -> bool:
         """The Task may have added leading directories to `path`, or removed some."""
-        self.has_task_table |= _TRACKED_FILES.get() is not None
+        self.has_task_table |= bool(_running_loads)
         self.update_table()
         if not self._removed_paths or path in self._path_set:
             return path in self._removed_paths

@@ -7,6 +7,7 @@ If those connections reach no leader, the report goes over the session, which ma
 
 import asyncio
 import contextlib
+import random
 import time
 from collections.abc import Awaitable, Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
@@ -79,6 +80,7 @@ class LoadTimer:
         self.reporters: set[LoadReporter] = set()
         self._loop = loop
         self._counted_until: float | None = None
+        self._blocked_at: float | None = None
         self._loading_s = 0.0
         self._reporting_s = 0.0
         """The last report's duration. It triggers no report, or a slow one would follow every load."""
@@ -97,6 +99,25 @@ class LoadTimer:
             reporter.send_report(report, interval_s)
             self._counted_until = time.monotonic()
             self._loading_s, self._reporting_s = 0.0, self._counted_until - now
+
+    def measure_blocking_s(self) -> float:
+        """Return the time since the last report or the first call, in which the event loop has not run."""
+        now = time.monotonic()
+        if self._blocked_at is None:
+            self._blocked_at = now
+            self._loop.call_soon(self._end_blocking)
+        return now - (self._blocked_at if self._counted_until is None else self._counted_until)
+
+    def report_blocking(self, interval_s: float) -> None:
+        """The caller may be between two samples of a batch, whose random state must not change."""
+        if reporter := next(iter(self.reporters), None):
+            random_state = random.getstate()
+            reporter.send_over_session(wire.DatasetLoaded(0.0))  # A silent session would lose the reply.
+            self.add_load(reporter, self.measure_blocking_s(), interval_s)
+            random.setstate(random_state)
+
+    def _end_blocking(self) -> None:
+        self._blocked_at = None
 
     def _stop_counting(self) -> None:
         self._counted_until = None

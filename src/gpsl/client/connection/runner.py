@@ -89,6 +89,8 @@ class ComputeResources:
         duration."""
         self._loop = asyncio.get_running_loop()
         self.load_timer = LoadTimer(self._loop)
+        self.get_heartbeat_interval_s: Callable[[], float] = lambda: math.inf
+        """`gpsl run set` can change it, so each client that opens a worker supplies its own."""
         self.directory = WorkingDirectory()
         """Where the Task's import, constructor and builders have left the process."""
         self.shared_task = SharedTask()
@@ -102,8 +104,14 @@ class ComputeResources:
                 )
                 if not self._has_own_host:
                     engine.share_task(self.shared_task)
+            engine.on_progress = self._report_progress
             self._engine = announcement.task_key, engine
         return self._engine[1]
+
+    def _report_progress(self) -> None:
+        """A chunk or a check that loads slowly sends no heartbeat, however many samples it completes."""
+        if self.load_timer.measure_blocking_s() >= (interval_s := self.get_heartbeat_interval_s()):
+            call_with_running_loop(self._loop, lambda: self.load_timer.report_blocking(interval_s))
 
     def schedule_job(self, priority: Priority, job: Iterator[None]) -> None:
         if not self._jobs:
@@ -297,6 +305,7 @@ class ClientRunner:
         self._scope = self._scope or ClientScope(
             resources.shared_task, WorkingDirectory(resources.directory.path)
         )
+        resources.get_heartbeat_interval_s = lambda: self._timer.interval_s
         worker = ClientWorker(
             engine,
             announcement,

@@ -25,7 +25,12 @@ from msgspec.structs import replace
 from torch.utils.data import Dataset
 
 from gpsl.client.datasets.content_probes import count_changed_probes, is_other_content, probe_content
-from gpsl.client.datasets.dataset_layers import copy_wrappers, has_numbered_file_names, has_row_numbers_as_ids
+from gpsl.client.datasets.dataset_layers import (
+    copy_wrappers,
+    has_numbered_file_names,
+    has_row_numbers_as_ids,
+    iterate_base_rows,
+)
 from gpsl.client.datasets.dataset_parts import DatasetParts, find_dataset_parts
 from gpsl.client.datasets.dataset_source import DatasetSource
 from gpsl.client.datasets.id_proofs import has_other_ids
@@ -195,12 +200,12 @@ class OpenEpochs:
                     data.correction_retry_at = _compute_reload_time(started_at)
 
     def _load_corrected_labels(self, data: EpochData) -> None:
-        """Keep the former dataset if the new one lacks a sample, as after a split by label."""
+        """Keep the former dataset if the new one lacks an uncorrected sample, as after a split by label."""
         candidate = copy.copy(data)
         self.source.set_last_loaded(data.epoch)
         with _convert_load_errors():
             self._set_dataset(candidate, data.repeat_load())
-        is_accepted = _has_all_samples(candidate, data)
+        is_accepted = _has_all_samples(candidate, data) or _omits_only_corrected_samples(candidate, data)
         for file in data.labels_files:
             file.end_correction(is_accepted)
         if is_accepted:
@@ -462,6 +467,20 @@ def _has_all_samples(candidate: EpochData, data: EpochData) -> bool:
         return False
     former = data.initial_fingerprints or compute_signature(data.loader).fingerprints
     return not list_changed_inputs(former, compute_fingerprints(candidate.loader, list(former)))
+
+
+def _omits_only_corrected_samples(candidate: EpochData, data: EpochData) -> bool:
+    """Return whether a filter has excluded them. A redrawn split would also add other samples."""
+    ids, candidate_ids = data.current_list.ids, set(candidate.current_list.ids or ())
+    if ids is None or not candidate_ids or not candidate_ids <= set(ids):
+        return False
+    rows = data.current_list.get_rows(np.flatnonzero([name not in candidate_ids for name in ids]))
+    for base, base_rows in iterate_base_rows(data.loader.dataset, rows):
+        if len(base_rows):
+            file = base.get_labels_file() if hasattr(type(base), "get_labels_file") else None
+            if not (file and {base.sample_ids[i] for i in base_rows} <= file.list_corrected_paths()):
+                return False
+    return True
 
 
 @contextlib.contextmanager

@@ -6,12 +6,14 @@ import signal
 from collections.abc import Callable, Iterable, Iterator, Sized
 from typing import Any
 
+import numpy as np
 import torch
 from torch.utils._pytree import tree_map_only
 from torch.utils.data import Dataset, Subset, TensorDataset, default_collate
 
 from gpsl.client.datasets.dataset_layers import iterate_base_datasets, iterate_base_rows
 from gpsl.client.datasets.interruption import INTERRUPTION_CHECK
+from gpsl.client.datasets.read_failures import HASH_TIMEOUT_FRACTION, BadSectorError
 from gpsl.client.passes.engine import ClientEngine
 from gpsl.data.pixel_digests import count_reported_images
 from gpsl.errors import TaskError
@@ -25,6 +27,7 @@ PROBE_TIMEOUT_FRACTION = 0.01
 MIN_BASE_TIMEOUT_S = 60.0
 PART_PROBE_KEY = "part probe"
 """A load with this key ignores the paths of private generators, which contain the index of their part."""
+_HASH_KEYS = {("fingerprint",), ("key",), ("other key",), ("order proof",), (PART_PROBE_KEY,)}
 
 
 class RowReader:
@@ -71,7 +74,7 @@ class RowReader:
         image_count = count_reported_images() or 0
         try:
             with self.engine.server_values.watch_sample_load():
-                batch = self._load_batch(rows)
+                batch = self._load_monitored_batch(rows, keys)
         except (SystemExit, asyncio.CancelledError) as error:
             raise convert_base_exception(error) from error
         if not isinstance(batch, list | tuple) or len(batch) != 2 or not isinstance(batch[1], torch.Tensor):
@@ -106,24 +109,51 @@ class RowReader:
                 if hasattr(type(base), "report_cached_images"):
                     base.report_cached_images(base_rows.tolist())
 
+    def _load_monitored_batch(self, rows: Array, keys: tuple[int | str, ...]) -> Any:
+        """Report the progress, and raise `BadSectorError` for an I/O error that has lasted."""
+        engine = self.engine
+        engine.on_progress()
+        try:
+            batch = self._load_batch(rows)
+        except Exception as error:
+            timeout_s = engine.departure_timeout_s * (HASH_TIMEOUT_FRACTION if keys in _HASH_KEYS else 1)
+            duration_s = engine.read_failures.record_failure(self.row_count, rows, error)
+            if duration_s < timeout_s or not self._has_readable_row():
+                raise
+        else:
+            engine.read_failures.record_success(self.row_count, rows)
+            engine.on_progress()
+            return batch
+        raise BadSectorError(f"it has raised an I/O error for {duration_s:.0f} s, while other samples load")
+
+    def _has_readable_row(self) -> bool:
+        for row in {0, self.row_count // 2, self.row_count - 1}:
+            with contextlib.suppress(Exception):
+                self._load_batch(np.array([row]))
+                return True
+        return False
+
     def _load_batch(self, rows: Array) -> Any:
         dataset = self.dataset
         if not self._has_load_batch:
             if type(dataset) is TensorDataset and all(map(_is_plain_tensor, dataset.tensors)):
                 return [tensor[torch.from_numpy(rows.astype("int64"))] for tensor in dataset.tensors]
-            return default_collate([dataset[row] for row in _iterate_interruptibly(rows.tolist())])
+            return default_collate(
+                [dataset[row] for row in _iterate_interruptibly(rows.tolist(), self.engine.on_progress)]
+            )
         batch = dataset.load_batch(rows)  # It may reuse buffers.
         if type(batch) is tuple and len(batch) == 2 and type(batch[0]) is type(batch[1]) is torch.Tensor:
             return batch[0].clone(), batch[1].clone()  # `tree_map_only` costs more than these copies.
         return tree_map_only(torch.Tensor, torch.clone, batch)
 
 
-def _iterate_interruptibly(rows: list[int]) -> Iterator[int]:
+def _iterate_interruptibly(rows: list[int], on_progress: Callable[[], None]) -> Iterator[int]:
     check_interruption = INTERRUPTION_CHECK.get()
     for row in rows:
         if check_interruption:
             check_interruption()
         yield row
+        on_progress()
 
 
 def _is_plain_tensor(tensor: torch.Tensor) -> bool:

@@ -1,0 +1,127 @@
+"""A client keeps serving although its samples load slowly, or one of them is on a bad sector."""
+
+import asyncio
+import contextlib
+import errno
+import random
+from types import SimpleNamespace
+
+import msgspec
+import pytest
+import torch
+
+from gpsl.client.connection.runner import ComputeResources
+from gpsl.client.datasets import read_failures
+from gpsl.client.datasets.interruption import HoursEndedError
+from gpsl.errors import DataError
+from gpsl.protocol import client_messages as wire
+from tests.client.test_load_reports import BlockedHost
+from tests.client.test_order_probes import SlowSamples
+from tests.client.test_sample_identity import NumberedSamples, open_epoch, request_rows
+from tests.client.test_worker import start_worker
+
+
+class RandomSlowSamples(SlowSamples):
+    def __getitem__(self, index):
+        inputs, label = super().__getitem__(index)
+        return inputs + random.random(), label
+
+
+def connect_host(worker, host):
+    async def create_resources():
+        return ComputeResources(torch.device("cpu"))
+
+    resources = asyncio.run(create_resources())
+    resources.load_timer = host._load_timer
+    resources.get_heartbeat_interval_s = lambda: wire.get_heartbeat_interval_s(host.timeout_s)
+    host._load_timer.reporters = {host._reporter: None, **dict.fromkeys(host._load_timer.reporters)}.keys()
+    worker._engine.on_progress, worker._engine.departure_timeout_s = (
+        resources._report_progress,
+        host.timeout_s,
+    )
+    worker._source.on_load = host.add_load
+
+
+def test_checks_and_chunks_that_outlast_the_timeout_are_reported_and_change_no_bit(tmp_path, monkeypatch):
+    def run_requests(directory, host=None):
+        worker = start_worker(
+            directory,
+            load_dataset=lambda _: RandomSlowSamples(range(32)),
+            load_validation_dataset=lambda _: None,
+        )
+        worker._engine.training = msgspec.structs.replace(worker._engine.training, client_chunk_size=32)
+        if host:
+            connect_host(worker, host)
+        return request_rows(worker, open_epoch(worker, 0), range(32)).activations
+
+    expected, host = run_requests(tmp_path / "first"), BlockedHost(monkeypatch, 6)
+    host._reporter.send_report = lambda report, _: (random.random(), host._receive_report(0, report))
+    assert run_requests(tmp_path / "second", host) == expected
+    host.advance_leader()
+    assert not host.timed_out_clients and host._reporter.send_over_session.called
+
+
+class FailingSamples(NumberedSamples):
+    failing_rows = ()
+
+    def __getitem__(self, index):
+        if index in self.failing_rows:
+            raise OSError(errno.EIO, "Input/output error")
+        return super().__getitem__(index)
+
+
+@pytest.fixture
+def clock(monkeypatch):
+    monkeypatch.setattr(read_failures, "time", clock := SimpleNamespace(now=0.0, monotonic=lambda: clock.now))
+    return clock
+
+
+def retry_request(clock, request):
+    """Return None if `request` fails for an hour."""
+    while clock.now < 3600:
+        with contextlib.suppress(DataError):
+            return request()
+        clock.now += 50
+    return None
+
+
+@pytest.mark.parametrize("has_validation", [False, True])
+def test_bad_sector_blocks_no_inventory_and_drops_one_sample_after_the_timeout(
+    tmp_path, clock, has_validation
+):
+    dataset, validation = FailingSamples(range(100)), NumberedSamples(range(100, 120))
+    dataset.failing_rows = [41]
+    worker = start_worker(
+        tmp_path,
+        load_dataset=lambda _: dataset,
+        load_validation_dataset=lambda _: validation if has_validation else None,
+    )
+    allocation = retry_request(clock, lambda: open_epoch(worker, 0))
+    assert allocation and clock.now < worker._engine.departure_timeout_s / 2
+    position = worker._epochs.build_order(allocation).tolist().index(41)
+    reply = retry_request(clock, lambda: request_rows(worker, allocation, [position, (position + 1) % 100]))
+    assert isinstance(reply, wire.UnreadableSamples) and clock.now >= worker._engine.departure_timeout_s
+    assert list(reply.rows) == [0]
+
+
+def test_outage_of_all_samples_drops_none_however_long(tmp_path, clock):
+    worker = start_worker(tmp_path, load_dataset=lambda _: dataset)
+    dataset = FailingSamples(range(100))
+    allocation = open_epoch(worker, 0)
+    dataset.failing_rows = range(100)
+    assert retry_request(clock, lambda: request_rows(worker, allocation, range(10))) is None
+    dataset.failing_rows = ()
+    assert isinstance(request_rows(worker, allocation, range(100)), wire.ForwardReply)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the Task's call cannot be interrupted")
+def test_load_dataset_stops_with_the_hours(tmp_path):
+    def load_dataset(_):
+        read_times.extend(range(20))
+        return NumberedSamples(range(20))
+
+    worker, read_times = start_worker(tmp_path, load_dataset=load_dataset), []
+    worker._source.scopes._is_within_hours = lambda: len(read_times) < 10
+    with pytest.raises(HoursEndedError):
+        open_epoch(worker, 0)
+    assert len(read_times) == 10
