@@ -209,6 +209,22 @@ def test_state_loss_within_a_run_makes_the_use_unknown(tmp_path, case):
     assert ("use is unknown" in look_up_unused_index(tmp_path)) == (case == "state loss")
 
 
+@pytest.mark.parametrize("has_later_run", [False, True])
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_records_from_a_backup_make_the_use_unknown(tmp_path, is_restored, has_later_run):
+    run = RecordedRun([32, 32], 8, window_steps=1).commit_windows(2)
+    run.write_files(tmp_path)
+    run.commit_windows()
+    if not is_restored:
+        run.write_files(tmp_path)
+    if has_later_run:
+        run.cluster.applied_index = 1  # It orders the runs.
+        run = RecordedRun([32, 32], 8, previous=run).commit_windows(1)
+        run.write_files(tmp_path)
+    open_announced_worker(tmp_path, run).record_past_use(wire.PastUse(run.cluster.find_last_used_windows(0)))
+    assert ("use is unknown" in look_up_unused_index(tmp_path)) == is_restored
+
+
 @pytest.mark.parametrize("case", ["evaluation", "absence", "lost run"])
 def test_only_a_run_with_the_client_needs_its_records(tmp_path, case):
     (first := RecordedRun([32], 8).commit_windows()).write_files(tmp_path)
@@ -220,6 +236,27 @@ def test_only_a_run_with_the_client_needs_its_records(tmp_path, case):
     first.cluster.applied_index = 2
     open_announced_worker(tmp_path, RecordedRun([32], 8, previous=second))
     assert ("use is unknown" in look_up_unused_index(tmp_path)) == (case == "lost run")
+
+
+def test_client_that_was_offline_at_the_end_of_a_run_learns_of_its_use_in_the_next(tmp_path):
+    def look_up_states():
+        lookups = (
+            find_sample_uses(str(index), tmp_path, tmp_path / "records" / "clinic-0") for index in indices
+        )
+        return {upload.state for lookup in lookups for upload in lookup.uploads if not upload.epoch}
+
+    (first := build_stored_run()).write_files(tmp_path)
+    indices = np.frombuffer(first.uploads[0][20].indices, "<u4").tolist()
+    assert look_up_states() == {"untrained"}
+    first.cluster.applied_index = 1  # It orders the runs.
+    second = RecordedRun(first.sample_counts, 32, previous=first)
+    for _ in range(2):
+        open_announced_worker(tmp_path, second).record_past_use(
+            wire.PastUse({}, second.cluster.final_progress[0])
+        )
+    assert look_up_states() == {"trained"}
+    assert len(list(first.get_run_directory(tmp_path, 0).glob("progress-*"))) == 1
+    assert first.audit(tmp_path).passed
 
 
 def test_progress_record_states_the_links_of_a_truncated_chain(tmp_path):

@@ -24,6 +24,7 @@ from gpsl.client.records import (
     read_invalidated_ranges,
     read_required_run_ids,
     read_sample_records,
+    read_used_windows,
 )
 from gpsl.client.upload_records import PROGRESS_FILE_PREFIX
 from gpsl.errors import GpslError
@@ -65,7 +66,7 @@ class SampleLookup(msgspec.Struct, frozen=True):
     missing_files: list[str] = []
     """The files and run directories that the remaining records imply."""
     incomplete_runs: list[str] = []
-    """The run directories that the client created after it had lost its earlier records of the run."""
+    """The run directories that lack records after a state loss, or after a restore from a backup."""
 
     @property
     def is_trained(self) -> bool:
@@ -95,6 +96,7 @@ def find_sample_uses(sample_id: str, lists_directory: Path, records_directory: P
     uploads: list[SampleUpload] = []
     damaged_files: dict[str, int] = {}
     missing_files: list[str] = []
+    incomplete_runs: list[str] = []
     try:
         paths = sorted(records_directory.iterdir())
         directories = [path for path in paths if RUN_DIRECTORY_PATTERN.fullmatch(path.name)]
@@ -103,7 +105,7 @@ def find_sample_uses(sample_id: str, lists_directory: Path, records_directory: P
         for directory in directories:
             damaged_files |= _find_damaged_files(directory)
             missing_files += map(str, _find_missing_files(directory))
-            uses.update(_search_run(directory, find_index, damaged_files))
+            uses.update(_search_run(directory, find_index, damaged_files, incomplete_runs))
             prefix = str(directory / PROGRESS_FILE_PREFIX)
             has_all_reports = not any(path.startswith(prefix) for path in (*damaged_files, *missing_files))
             used_epochs = {use.epoch for use in uses if use.is_committed and use.run_id == directory.name}
@@ -121,7 +123,7 @@ def find_sample_uses(sample_id: str, lists_directory: Path, records_directory: P
         damaged_files,
         uploads,
         missing_files,
-        [str(directory) for directory in directories if (directory / LOST_RECORDS_NAME).exists()],
+        incomplete_runs,
     )
 
 
@@ -154,7 +156,7 @@ def format_lookup(lookup: SampleLookup) -> str:
     for path, offset in lookup.damaged_files.items():
         lines.append(f"{path} was not searched from byte {offset:,} on: its record there is corrupt or lost")
     lines += [f"{path} was not searched: it is missing" for path in lookup.missing_files]
-    lines += [f"{path} lacks the records from before a state loss" for path in lookup.incomplete_runs]
+    lines += [f"{path} lacks records, as after a state loss or a restore" for path in lookup.incomplete_runs]
     gaps = lookup.unsearched_epochs, lookup.damaged_files, lookup.missing_files, lookup.incomplete_runs
     if not lookup.is_trained and any(gaps):
         lines.append("the sample's use is unknown, because these records are incomplete")
@@ -197,10 +199,16 @@ def _find_similar_ids(sample_id: str, ids: list[str]) -> Iterator[str]:
             yield listed_id
 
 
-def _search_run(directory: Path, find_index: FindIndex, damaged_files: dict[str, int]) -> Iterator[SampleUse]:
-    """Add the chain file to `damaged_files` if a link is invalid or lost."""
+def _search_run(
+    directory: Path, find_index: FindIndex, damaged_files: dict[str, int], incomplete_runs: list[str]
+) -> Iterator[SampleUse]:
+    """Add a chain file with an invalid or lost link to `damaged_files`, and `directory` to `incomplete_runs`
+    if it has lost records."""
+    used_windows = read_used_windows(directory)  # A running client marks a window after it has recorded it.
     files = list(read_sample_records(directory))  # A running client writes each link before its records.
     records = [record for _, file_records in files for record in file_records]
+    if used_windows - {record.window for record in records} or (directory / LOST_RECORDS_NAME).exists():
+        incomplete_runs.append(str(directory))
     path, has_head = directory / CHAIN_FILE_NAME, (directory / HEAD_NAME).exists()
     link_count, attempt_starts, damage_offset = _read_history(directory)
     is_truncated = not has_head and any(record.link_count > link_count for record in records)

@@ -9,6 +9,7 @@ A records directory has one subdirectory for each run, named by the run id in he
 - `previous-run-ID`: an empty file that names the run before this one in the ledger, if any.
 - `last-training-run-ID`: the same for the last earlier training run with this client. ID is empty for none.
 - `lost-records`: an empty file, if the directory was created after the client had served this run.
+- `used-window-WINDOW`: an empty file for a committed window of which the leader says that it has a record.
 - `gradient-windows`, of 0.3.0 only: ignored.
 - `withdrawal-STEP-PLANNED_STEPS-ATTEMPT`: an empty file for each received `InvalidatedWindowRange`.
 
@@ -122,6 +123,11 @@ class RecordWriter:
                 LocalFileSystem(self._run_directory).sync(name)
         self._file = file
 
+    def close_file(self) -> None:
+        file, self._file = self._file, None
+        if file:
+            file.close()
+
 
 def restore_run_directory(run_directory: Path, chain: ClientChain) -> None:
     """Create a directory again that was deleted or moved while `chain` was open."""
@@ -193,6 +199,16 @@ def read_required_run_ids(run_directory: Path) -> list[str]:
     """Return, in hexadecimal, the last earlier run that may have used the client's samples."""
     run_ids = [path.name.rpartition("-")[2] for path in run_directory.glob("last-training-run-*")]
     return list(filter(None, run_ids)) if run_ids else read_previous_run_ids(run_directory)
+
+
+def write_used_window(run_directory: Path, window: int) -> None:
+    if not (path := run_directory / f"used-window-{window}").exists():
+        path.touch()
+
+
+def read_used_windows(run_directory: Path) -> set[int]:
+    matches = (re.fullmatch(r"used-window-(\d+)", path.name) for path in run_directory.iterdir())
+    return {int(match[1]) for match in matches if match}
 
 
 def write_invalidated_range(run_directory: Path, invalidated_range: InvalidatedWindowRange) -> None:

@@ -43,6 +43,7 @@ from gpsl.client.passes.read_ahead import ReadAhead
 from gpsl.client.passes.sealed_gradients import SealedGradients
 from gpsl.client.passes.sealed_labels import SealedLabels
 from gpsl.client.passes.window_recheck import WindowRechecker
+from gpsl.client.past_use import PastUseRecorder
 from gpsl.client.prefetch.recheck import LOST_UPLOADS_NAME, Rechecker
 from gpsl.client.prefetch.row_uploader import RowUploader
 from gpsl.client.records import (
@@ -138,6 +139,7 @@ class ClientWorker:
         self._upload_records = RecordWriter(
             run_directory, context.client_id, engine.training.batch_size, syncs_records, UPLOAD_FILE_PREFIX
         )
+        self._past_use = PastUseRecorder(records_directory, context.client_id, announcement.client_index)
         self._early_loads = EarlyLoads(self._epochs)
         self._progress_records = RecordWriter(
             run_directory, context.client_id, engine.training.batch_size, False, PROGRESS_FILE_PREFIX
@@ -172,6 +174,9 @@ class ClientWorker:
         self._restore_records()
         write_invalidated_range(self._run_directory, invalidated_range)
         self._splits.trained_images.handle_invalidated_range()
+
+    def record_past_use(self, use: wire.PastUse) -> None:
+        self._past_use.record_use(use)
 
     def _restore_records(self) -> None:
         if not os.access(self._chain_path, os.F_OK):

@@ -153,6 +153,8 @@ class RunState(msgspec.Struct):
     """By client, those of the unreadable and the discarded samples of each epoch."""
     replaced_positions: dict[int, list[commands.PositionRange]] = {}
     """By client, the heads that a run's last step has used of sample lists which a continuation replaced."""
+    last_used_windows: dict[int, int] = {}
+    """By client, the last committed window with its samples, unless the row store supplied it."""
 
     @property
     def first_unsealed_window(self) -> int:
@@ -308,6 +310,19 @@ class RunState(msgspec.Struct):
         if self.epoch and (allocation := self.epoch.get_allocation(client)):
             return commands.PositionRange(allocation, 0, int(self.epoch.sampler.positions[client]))
         return None
+
+    def build_final_progress(self, client: int) -> commands.FinalProgress:
+        return commands.FinalProgress(
+            self.run_id,
+            self.settings.training.get_order_seed(),
+            self.settings.training.batch_size,
+            self.step_count,
+            self.epoch.index if self.epoch else 0,
+            self.get_passed_positions(client),
+            list(self.dropped_positions.get(client, ())),
+            list(self.replaced_positions.get(client, ())),
+            list(self.void_positions.get(client, ())),
+        )
 
     def get_remaining_samples(self) -> int:
         return int(self.epoch.sampler.get_remaining_counts().sum()) if self.epoch else 0

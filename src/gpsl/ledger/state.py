@@ -56,6 +56,7 @@ class PastRun(msgspec.Struct, frozen=True):
     samples_digest: bytes = b""
     """As in `RunState`."""
     has_initial_weights: bool = True
+    last_used_windows: dict[int, int] = {}
 
 
 class ClusterState(msgspec.Struct):
@@ -81,6 +82,8 @@ class ClusterState(msgspec.Struct):
     """The per-sample results that the leader must delete, by digest, and their client that has forbidden row
     storage. `RecordPolicy` cannot release them, because its entries before format 7 did not."""
     recovery_losses: list[commands.RecordRecoveryLoss] = []
+    final_progress: dict[int, commands.FinalProgress] = {}
+    """By client, that of its last earlier run with windows from the row store."""
 
     def apply_command(self, command: commands.Command, payload: bytes) -> Effects:
         if isinstance(command, commands.RequestedCommand) and command.request_id:
@@ -152,6 +155,17 @@ class ClusterState(msgspec.Struct):
         return {
             c: past.run_id for past in runs if not past.settings.is_evaluation for c in past.max_sample_counts
         }
+
+    def find_last_used_windows(self, client: int) -> dict[bytes, int]:
+        """Return the `last_used_windows` of `client` by run id, for the last two runs that have one."""
+        assert self.run
+        runs: list[PastRun | RunState] = [
+            *sorted(self.past_runs, key=lambda past: past.first_log_index),
+            self.run,
+        ]
+        return dict(
+            [(r.run_id, r.last_used_windows[client]) for r in runs if client in r.last_used_windows][-2:]
+        )
 
     def list_extensible_runs(self) -> list[RunState]:
         """Return the runs with a chain to which later entries may append."""
@@ -247,6 +261,8 @@ class ClusterState(msgspec.Struct):
         )
         if previous is None:
             return Effects()
+        if previous.has_stored_windows:
+            self.final_progress |= {c: previous.build_final_progress(c) for c in previous.max_sample_counts}
         if not command.suspends_training_run:
             self.suspended_run = None
         elif not (previous.settings.is_evaluation or previous.is_stopped):
@@ -296,6 +312,9 @@ class ClusterState(msgspec.Struct):
         released = tuple(self._retire_run(evaluation))
         index = [past.run_id for past in self.past_runs].index(run.run_id)
         del self.past_runs[index]
+        self.final_progress = {
+            c: final for c, final in self.final_progress.items() if final.run_id != run.run_id
+        }
         if run.predecessor:  # An abandoned run directly precedes its successor.
             self.past_runs.append(self.past_runs.pop(index - 1))
         if command.package:
@@ -465,6 +484,7 @@ def summarize_run(run: RunState) -> PastRun:
         max_sample_counts=run.max_sample_counts,
         samples_digest=run.samples_digest,
         has_initial_weights=run.initial_weights_digest is not None,
+        last_used_windows=dict(run.last_used_windows),
     )
 
 

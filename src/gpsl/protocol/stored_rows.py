@@ -76,5 +76,11 @@ class WindowsChanged(Message, tag="WindowsChanged"):
     windows: Annotated[list[int], Meta(max_length=MAX_CHANGED_RANGES)]
 
 
+def limit_void_positions(void_positions: list[PositionSet]) -> list[PositionSet] | None:
+    """Return None if they exceed `MAX_VOID_POSITION_BYTES`."""
+    byte_count = sum(len(entry.positions) for entry in void_positions)
+    return void_positions if byte_count <= MAX_VOID_POSITION_BYTES else None
+
+
 def get_recheck_interval_s(departure_timeout_s: float) -> float:
     return min(MAX_RECHECK_INTERVAL_S, departure_timeout_s)

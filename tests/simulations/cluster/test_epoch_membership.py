@@ -180,6 +180,13 @@ def test_each_session_repeats_all_withdrawals_of_its_client(monkeypatch):
     assert len(set(invalidated_ranges[-2:])) == 2
 
 
+def test_new_session_names_the_last_window_with_the_clients_samples(monkeypatch):
+    reports = []
+    monkeypatch.setattr(HashWorker, "record_past_use", lambda _, use: reports.append(use.windows))
+    run_with_triggers((match_command(commands.DrawBlock, epoch=1), lambda _, clients: clients[2].start()))
+    assert [len(windows) for windows in reports] == [1]
+
+
 def test_client_whose_dataset_was_empty_enters_when_its_data_is_back():
     def restart_without_data(faults, clients):
         faults._pause_client(clients[0], 9.0)

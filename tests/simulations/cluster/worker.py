@@ -134,6 +134,9 @@ class HashWorker:
                 break
         return reply
 
+    def record_past_use(self, use):
+        pass
+
     def record_progress(self, progress):
         self._client.check_writable()
 

@@ -85,7 +85,7 @@ from gpsl.ledger.commands.roster import (
     RevokeCertificates,
     RevokeClient,
 )
-from gpsl.ledger.commands.stored_rows import InvalidateRows, PositionRange, PositionSet
+from gpsl.ledger.commands.stored_rows import FinalProgress, InvalidateRows, PositionRange, PositionSet
 from gpsl.ledger.commands.windows import (
     CommitWindow,
     DiscardSealedWindows,
@@ -123,6 +123,7 @@ __all__ = [
     "DrawBlock",
     "DropMissedSamples",
     "DropSamples",
+    "FinalProgress",
     "InitializeRun",
     "InvalidCommandError",
     "InvalidateRows",

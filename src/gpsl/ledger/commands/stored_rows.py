@@ -22,6 +22,20 @@ class PositionSet(msgspec.Struct, frozen=True, array_like=True):
     """As uint32."""
 
 
+class FinalProgress(msgspec.Struct, frozen=True, array_like=True):
+    """A client's last `RowProgress` in an earlier run, which it may have missed while it was offline."""
+
+    run_id: bytes
+    order_seed: int
+    batch_size: int
+    step: int
+    epoch: int
+    passed_positions: PositionRange | None
+    dropped_positions: list[PositionRange]
+    replaced_positions: list[PositionRange]
+    void_positions: list[PositionSet] | None
+
+
 class InvalidateRows(BaseCommand, frozen=True, tag="InvalidateRows"):
     """Makes every replica delete stored rows whose samples have changed. It changes no batch."""
 

@@ -2,6 +2,8 @@
 
 import hashlib
 
+import numpy as np
+
 from gpsl.ledger import commands
 from gpsl.ledger.chain import decode_links, encode_link, extract_leaves
 from gpsl.ledger.early_stopping import EarlyStopping
@@ -41,6 +43,8 @@ def commit_window(run: RunState, command: commands.CommitWindow, payload: bytes)
     assert selection and len(selection.clients) == sample_count, "every step has exactly B samples"
     assert digest_samples(selection) == command.samples_digest, "a window uses the logged slots"
     confirm_returns(run, selection)
+    if command.row_checksum is None:
+        run.last_used_windows.update(dict.fromkeys(np.unique(selection.clients).tolist(), command.window))
 
     is_checkpoint = run.passes_checkpoint(run.step_count + command.step_count)
     released = [] if run.latest_checkpoint in run.checkpoints[-1:] else [run.state_digest]

@@ -1,9 +1,11 @@
 """Passes each event of a client's session to the parts of the `RunLeader` that it affects."""
 
+from msgspec.structs import replace
+
 from gpsl.ledger.commands import VALIDATION_EPOCH
 from gpsl.protocol import client_messages as wire
 from gpsl.protocol import error_codes
-from gpsl.protocol.stored_rows import RowsChanged, WindowsChanged
+from gpsl.protocol.stored_rows import RowsChanged, WindowsChanged, limit_void_positions
 from gpsl.replica.coordinator.membership.client_policies import record_policy
 from gpsl.replica.coordinator.run_leader import RunLeader
 from gpsl.replica.coordinator.step.window import Window
@@ -91,6 +93,7 @@ def _open_session(leader: RunLeader, gateway: int, event: local.SessionOpened) -
     leader.prefetcher.handle_session_opened(client)
     leader.lookahead.handle_session_opened(client)
     leader.rechecks.send_progress(client)
+    _send_past_use(leader, client)
     if leader.pipeline:
         leader.pipeline.requests.repeat_requests(client)
         leader.changes.seals.repeat_requests(client, leader.pipeline)
@@ -177,3 +180,12 @@ def _handle_client_event(leader: RunLeader, client: int, event: wire.ClientEvent
                 leader.membership.report_problem(client, problem.detail, problem.is_outage)
             if leader.evaluation.is_required and not event.error and (problem is None or problem.is_outage):
                 leader.membership.timers.record_progress(client)
+
+
+def _send_past_use(leader: RunLeader, client: int) -> None:
+    state = leader.proposer.committed
+    windows, final = state.find_last_used_windows(client), state.final_progress.get(client)
+    if final:
+        final = replace(final, void_positions=limit_void_positions(final.void_positions or []))
+    if windows or final:
+        leader.sessions.send_request(client, wire.PastUse(windows, final))

@@ -10,7 +10,6 @@ import functools
 from gpsl.ledger.commands import InvalidateRows
 from gpsl.protocol.stored_rows import (
     MAX_CHANGED_RANGES,
-    MAX_VOID_POSITION_BYTES,
     RowProgress,
     RowsChanged,
     RowsInvalidated,
@@ -18,6 +17,7 @@ from gpsl.protocol.stored_rows import (
     WindowRecheck,
     WindowsChanged,
     get_recheck_interval_s,
+    limit_void_positions,
 )
 from gpsl.replica.coordinator.prefetch.prefetcher import Prefetcher
 from gpsl.replica.coordinator.prefetch.streams import get_first_rank
@@ -64,8 +64,6 @@ class Rechecks:
         )
         epoch, dropped_positions = run.epoch.index if run.epoch else 0, run.dropped_positions.get(client, [])
         replaced_positions = run.replaced_positions.get(client, [])
-        void_positions = run.void_positions.get(client, [])
-        void_bytes = sum(len(entry.positions) for entry in void_positions)
         self._leader.sessions.send_request(
             client,
             RowProgress(
@@ -75,7 +73,7 @@ class Rechecks:
                 dropped_positions,
                 stored_ranks,
                 replaced_positions,
-                void_positions if void_bytes <= MAX_VOID_POSITION_BYTES else None,
+                limit_void_positions(run.void_positions.get(client, [])),
             ),
         )
 
