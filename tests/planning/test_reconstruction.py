@@ -69,8 +69,8 @@ def test_images_are_recovered_from_any_layout_of_the_activations(change_layout, 
     assert measure_cut(model, images, dtype="qint4").recoverable_at_least > 0.8
 
 
-def test_network_recovers_what_no_linear_fit_or_search_does():
-    torch.manual_seed(0)
+def measure_quantized_levels(seed):
+    torch.manual_seed(seed)
     thresholds = torch.linspace(-2, 2, 8).view(-1, 1, 1)
     signs = 2 * torch.randint(2, (10**6,)) - 1  # Each position's sign is random, and the last channel has it.
 
@@ -79,7 +79,14 @@ def test_network_recovers_what_no_linear_fit_or_search_does():
         levels = torch.cat([(pooled - thresholds).sign(), torch.ones_like(pooled)], 1)
         return levels * signs[(10**4 * pooled).long()]
 
-    assert measure_cut(Function(encode_images), draw_images(16, 16), 30).recoverable_at_least > 0.7
+    return measure_cut(Function(encode_images), draw_images(16, 16), 30).recoverable_at_least
+
+
+def test_network_recovers_what_no_linear_fit_or_search_does(monkeypatch):
+    """The CPU's rounding moves one seed's result by about 0.01, and the seed moves it by 0.04."""
+    assert np.mean([measure_quantized_levels(seed) for seed in range(5)]) > 0.72
+    monkeypatch.setattr(reconstruction, "NETWORK_STEPS_PER_ITERATION", 0)
+    assert measure_quantized_levels(0) < 0.5
 
 
 def test_integer_images_with_channels_last_are_images():

@@ -25,6 +25,7 @@ def test_upload_counts_as_progress_in_three_sessions(session_count, has_timed_ou
     send_reply(evaluation, 0)
     leader = MagicMock(evaluation=evaluation, pipeline=None)
     leader.membership.timers, leader.membership.problems = timers, {}
+    leader.proposer.committed.final_progress = {}
     for second in range(10 * TIMEOUT_S):
         environment.now = float(second)
         if second % SESSION_S == 0 and second < session_count * SESSION_S:
