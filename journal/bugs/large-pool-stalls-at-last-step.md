@@ -1,11 +1,18 @@
-# A large pool without ids stalls before the epoch's last step (open)
+# A large pool without ids stalled before the epoch's last step
 
-Case: `large_pool_stalls_at_last_step`, a copy of `substitute_draw_spins`. Found by rerunning the cases of earlier fixes.
+Case: `substitute_draw_spins`. Found by rerunning the cases of earlier fixes. 35be9fda did not have the stall.
 
-**Symptom.** With 30 million samples, `load_batch` and frozen client layers, no step commits for 130 s after step 111,730. The leader stays healthy, so this is not that case's former cause. It occurred in two of two runs at 4989958d. Side by side, 35be9fda finished in 352 s. Whether the stall ends by itself is unknown.
+**Symptom.** With 30 million samples, `load_batch` and frozen client layers, no step committed for over 130 s after step 111,730, under a healthy leader.
 
-**Suspects.** That step needs the next epoch's inventory. Since 35be9fda, that has changed in the single pass over a dataset without ids, and in the confirmation of answers that have waited.
+**Cause.** Stack samples of the client show it. After the next epoch's inventory, a recheck selected the current epoch again. That repeats `UseLog.check_dataset`,
+which lists every logged index for another load. The dataset has only 35 distinct inputs, so the next chunk loaded all 14 million used samples again, in one call.
 
-**Fix.** None has been tried.
+**Fix.** If the log has checked this loader before, and 16 random entries still have their inputs, it keeps its list. Distinct inputs are checked as before.
+The case finishes in 301 s.
 
-**Test.** tests/known_issues/cases/liveness/large_pool_stalls_at_last_step.py.
+**Cost.** If `load_dataset` exchanges a few rows in place, and one of them has a duplicate that was used later, the move can pass, as it does while a file changes under a running client.
+A restarted client still loads all used duplicates once.
+
+**Wrong guess.** The single pass of the inventory and the confirmation of answers were the suspects. The inventory took 28 s.
+
+**Test.** `test_next_inventory_does_not_make_a_request_load_all_used_duplicates`.

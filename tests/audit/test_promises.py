@@ -459,3 +459,8 @@ def test_run_that_was_stopped_after_its_end_is_finished(tmp_path):
 def test_large_clients_are_read_in_separate_jobs():
     row_counts = [0, 100_000, 100_000, 3_000_000, 3_000_000, 10, 0]
     assert client_evidence.divide_clients(row_counts) == [range(4), range(4, 5), range(5, 7)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="NumPy's draws may differ between its versions")
+def test_swapped_batches_fail_with_another_numpy_version(tmp_path):
+    assert not build_run_with_numpy("1.0", draw=swap_two_batches).audit(tmp_path).passed

@@ -267,3 +267,11 @@ def test_progress_record_states_the_links_of_a_truncated_chain(tmp_path):
     run.chains[0] = bytes(run.links[:-LINK_BYTES])
     result = run.audit(tmp_path)
     assert (result.status, result.unverified_clients) == ("unverified", ["clinic-0"])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the ledger shows the later windows")
+def test_records_from_a_backup_make_the_use_unknown_before_the_client_connects(tmp_path):
+    run = RecordedRun([32, 32], 8, window_steps=1).commit_windows(2)
+    run.write_files(tmp_path)
+    run.commit_windows()
+    assert "use is unknown" in look_up_unused_index(tmp_path)
