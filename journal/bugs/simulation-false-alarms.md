@@ -21,3 +21,5 @@ It still runs, with that as its expected outcome, and 111010398 took its place a
 A review of the tests called that seed picking: neither seed continued a run, which the defect needs. 111010398 stays pinned, but does not guard that fix.
 tests/simulations/cluster/test_continued_state_loss.py scripts the sequence: the run ends, each client loses its state and gains a sample, and the run continues.
 With the fix reverted, all three of its seeds never finish.
+
+With `--slow-loads`, seed 7200527 reported the departure of a healthy client. A pause of that client had postponed its load, so it was blocked until the departure, and the checker counted the load from its injection. A load now counts as a fault from its real start too.

@@ -177,6 +177,7 @@ class ClientProcess:
     def load_datasets(self, load_count, duration):
         """Block the process for `load_count` loads of `duration`, and report each like `LoadReporter`."""
         now = self._scheduler.now
+        self._client.mark_disturbed(load_count * duration)  # A pause may have postponed the first load.
         self.paused_until = max(self.paused_until, now + load_count * duration)
         for number in range(1, load_count + 1):
             self._scheduler.schedule_at(now + number * duration, self._report_load, duration)
