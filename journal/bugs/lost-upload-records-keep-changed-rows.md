@@ -10,6 +10,6 @@ A known issue, found by a review of [the fix for unreadable records](unreadable-
 
 Withdrawing whenever no upload record exists was rejected: each client that restarts before its first upload would upload twice.
 
-**Cost.** Those rows are uploaded again. Deleting only the `uploads-*` files of a stopped client still goes unnoticed.
+**Cost.** Those rows are uploaded again. Records from a backup, or deleted `uploads-*` files alone, still go unnoticed (`xfail`).
 
-**Test.** `test_lost_upload_records_withdraw_the_rows_of_a_follower_once` in tests/client/test_lost_state.py. It was not run on real processes.
+**Test.** `test_lost_upload_records_withdraw_the_rows_of_a_follower_once` in tests/client/test_lost_state.py. On real processes (`lost_uploads`), the client withdrew its epoch once, and the run finished.

@@ -146,6 +146,23 @@ def test_lost_upload_records_withdraw_the_rows_of_a_follower_once(tmp_path, is_r
     assert list_reports(first, second) == []
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing shows that later records existed")
+def test_upload_records_from_a_backup_withdraw_the_changed_rows_of_a_follower(tmp_path):
+    allocation = open_epoch(worker := start_uploader(tmp_path, dataset := ChangingSamples()), 0)
+    upload_ranks(worker, allocation, range(8))
+    shutil.copytree(tmp_path / "records", tmp_path / "backup")
+    (part,) = upload_ranks(worker, allocation, range(8, SAMPLE_COUNT))
+    shutil.rmtree(tmp_path / "records")
+    (tmp_path / "backup").rename(tmp_path / "records")
+    dataset.errors[part.indices.cast("I")[0]] = FileNotFoundError()
+    worker, stored_ranks = (
+        restart_worker(worker, tmp_path, has_been_member=True),
+        [StoredRanks(allocation, [], 0)],
+    )
+    worker.record_progress(RowProgress(0, 0, None, [], stored_ranks))
+    assert any(worker.find_changed_rows(stored_ranks))
+
+
 def test_use_logs_of_earlier_runs_are_deleted(tmp_path):
     worker = start_table_worker(tmp_path, range(ROW_COUNT))
     for index in range(1, 5):

@@ -104,6 +104,13 @@ def test_bad_sector_blocks_no_inventory_and_drops_one_sample_after_the_timeout(
     assert list(reply.rows) == [0]
 
 
+def test_bad_sector_delays_the_inventory_briefly_with_the_timeout_of_a_row_store(tmp_path, clock):
+    worker = start_worker(tmp_path, load_dataset=lambda _: dataset, load_validation_dataset=lambda _: None)
+    dataset = FailingSamples(range(100))
+    dataset.failing_rows, worker._engine.departure_timeout_s = [41], 86_400
+    assert retry_request(clock, lambda: open_epoch(worker, 0)) and clock.now <= 100
+
+
 def test_outage_of_all_samples_drops_none_however_long(tmp_path, clock):
     worker = start_worker(tmp_path, load_dataset=lambda _: dataset)
     dataset = FailingSamples(range(100))

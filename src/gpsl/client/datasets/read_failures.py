@@ -8,12 +8,22 @@ from gpsl.client.datasets.sample_errors import iterate_causes
 from gpsl.sampling.draws import Array
 
 HASH_TIMEOUT_FRACTION = 0.25
-"""Of `departure_timeout_s`. A hash that omits a sample drops nothing, so it need not wait as long."""
+MAX_HASH_TIMEOUT_S = 75.0
+"""With a row store, `departure_timeout_s` is a day."""
 _MEDIA_ERRNOS = errno.EIO, errno.EBADMSG
 
 
 class BadSectorError(OSError):
     """Has no `errno`, so it counts as an error of the sample and not of the host."""
+
+
+def compute_failure_timeout(departure_timeout_s: float, is_hash: bool) -> float:
+    """A hash that omits a sample drops nothing, so it need not wait for the client's timeout."""
+    return (
+        min(HASH_TIMEOUT_FRACTION * departure_timeout_s, MAX_HASH_TIMEOUT_S)
+        if is_hash
+        else departure_timeout_s
+    )
 
 
 class ReadFailures:

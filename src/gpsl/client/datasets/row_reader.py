@@ -13,7 +13,7 @@ from torch.utils.data import Dataset, Subset, TensorDataset, default_collate
 
 from gpsl.client.datasets.dataset_layers import iterate_base_datasets, iterate_base_rows
 from gpsl.client.datasets.interruption import INTERRUPTION_CHECK
-from gpsl.client.datasets.read_failures import HASH_TIMEOUT_FRACTION, BadSectorError
+from gpsl.client.datasets.read_failures import BadSectorError, compute_failure_timeout
 from gpsl.client.passes.engine import ClientEngine
 from gpsl.data.pixel_digests import count_reported_images
 from gpsl.errors import TaskError
@@ -116,7 +116,7 @@ class RowReader:
         try:
             batch = self._load_batch(rows)
         except Exception as error:
-            timeout_s = engine.departure_timeout_s * (HASH_TIMEOUT_FRACTION if keys in _HASH_KEYS else 1)
+            timeout_s = compute_failure_timeout(engine.departure_timeout_s, keys in _HASH_KEYS)
             duration_s = engine.read_failures.record_failure(self.row_count, rows, error)
             if duration_s < timeout_s or not self._has_readable_row():
                 raise
