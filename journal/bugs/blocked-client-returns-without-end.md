@@ -13,4 +13,4 @@ Rejected: judging every second silence so. Two network outages in a row would th
 
 **Test.** `test_silent_client_stops_returning_only_if_its_own_pass_blocks_it` in tests/cluster_simulation/test_timeout_costs.py.
 
-**Cost.** One field in client protocol 4. The report is not in the ledger, so each failover allows one more timeout.
+**Cost.** One field in client protocol 4. One field in `RecordTimers`, and two entries for each such return: without them, each failover allowed one more timeout (`test_next_leader_knows_that_the_own_pass_of_a_client_has_blocked_it`).

@@ -88,6 +88,21 @@ def test_status_of_a_run_with_a_store_says_that_trained_client_layers_need_all_c
     assert "accept-loss" in remedy and ("online together" in remedy) is has_store
 
 
+def test_next_leader_knows_that_the_own_pass_of_a_client_has_blocked_it():
+    simulation = start_run()
+    cluster = simulation.cluster
+    cluster.scheduler.run_until(lambda: simulation.coverage["entries: OpenEpoch"], 10.0, interval=0.001)
+    kill_client(None, simulation.clients[3])
+    leader = cluster.get_leader()
+    get_replica(leader).coordinator.leadership.run_leader.membership.blocked_clients.add(3)
+    cluster.scheduler.run_for(0.5)
+    leader.kill()
+    cluster.scheduler.run_for(5.0)
+    assert get_replica(cluster.get_leader()).coordinator.leadership.run_leader.membership.blocked_clients == {
+        3
+    }
+
+
 def test_single_replica_detects_a_connection_that_loses_only_uploads():
     def discard_uploads(simulation, _):
         simulation.clients[2].process.endpoints[0].is_discarding = True

@@ -164,3 +164,5 @@ class RecordTimers(BaseCommand, frozen=True, tag="RecordTimers"):
     """The client, the window and the duration so far of each burst of unreadable samples."""
     guarded_clients: list[int] = []
     """Outside the run's hours, those that have timed out and whose departure the drop guard holds."""
+    blocked_clients: list[int] = []
+    """Those whose own pass has kept them silent before their last return."""

@@ -263,6 +263,7 @@ class RunLeader:
             self.membership.presence.offline_clients,
             self.reports.list_outages(),
             self.membership.guarded_clients if self.resumes_at else (),
+            self.membership.blocked_clients,
         )
         if self.run.is_finished:
             self.membership.reset_timeouts(now)

@@ -49,7 +49,7 @@ class Membership:
         choose the client again, so it waits for the epoch after."""
         self.outage_clients: set[int] = set()
         """The clients whose last problem was an outage."""
-        self.blocked_clients: set[int] = set()
+        self.blocked_clients = set(run.timers.blocked_clients)
         """The clients whose own pass, and not an outage, has kept them silent before their last return."""
         self.presence = Presence(run, proposer, sessions)
         self._was_guarded = False

@@ -238,16 +238,18 @@ class ClientTimers:
         offline_clients: Iterable[int] = (),
         outages: Iterable[tuple[int, int, float]] = (),
         guarded_clients: Collection[int] = (),
+        blocked_clients: Collection[int] = (),
     ) -> None:
         """Keep the timers in the ledger current. One that has been reset is removed at once."""
         run = proposer.proposed.run
         assert run
         is_due = self._elapsed_s >= self._next_record_at
-        if not (is_due or guarded_clients) and run.timers == RecordTimers():
+        if not (is_due or guarded_clients or blocked_clients) and run.timers == RecordTimers():
             return
         record = self._build_record(run.settings.cluster.departure_timeout_s)
         record.outages.extend(outages)
         record.guarded_clients.extend(guarded_clients)
+        record.blocked_clients.extend(sorted(blocked_clients))
         for client in offline_clients:
             record.silent_s.pop(client, None)
             record.waiting_s.pop(client, None)
@@ -256,9 +258,11 @@ class ClientTimers:
             or run.timers.waiting_s.keys() - record.waiting_s
             or run.timers.excluded_load_s.keys() - record.excluded_load_s
         )
-        if record != run.timers and (
-            is_due or has_reset or record.guarded_clients != run.timers.guarded_clients
-        ):
+        has_other_clients = (
+            record.guarded_clients != run.timers.guarded_clients
+            or record.blocked_clients != run.timers.blocked_clients
+        )
+        if record != run.timers and (is_due or has_reset or has_other_clients):
             proposer.propose(record)
         if is_due:
             self._next_record_at += max(MIN_RECORD_INTERVAL_S, RECORD_INTERVAL_FRACTION * self._elapsed_s)
