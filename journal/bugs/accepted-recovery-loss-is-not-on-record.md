@@ -12,3 +12,5 @@ They change no verdict: the clients' records decide that.
 **Cost.** One entry for each distinct loss. If every overridden replica dies between the election and that commit, only the event log has the loss.
 
 **Tests.** tests/replica/coordinator/test_recovery_losses.py, and the end of `test_an_override_discards_proven_steps_only_after_their_confirmation`, on real processes.
+
+**Leads of an independent test.** The entry remains if the missing replica returns and nothing is lost. By reading, a restart of the overridden replica before the commit also drops the entry.

@@ -11,3 +11,5 @@ The same review found that a directory without a packed file was omitted silentl
 **Cost.** None.
 
 **Tests.** `test_sign_task_repacks_a_directory_that_only_a_new_run_may_not_deliver` and `test_directories_without_a_packed_file_are_listed` in tests/deployment/test_packages.py.
+
+**Later.** An independent test followed the manual and passed `--example-data` for a run of 0.5.0, whose package includes that directory. The command works without the option, and the manual now says so.

@@ -14,11 +14,11 @@ from gpsl.consensus.metadata import LogSummary, Vote, store_metadata
 from gpsl.deployment.bundle import ClientRegistration, load_bundle, read_bundle_file
 from gpsl.deployment.cluster_description import export_description, read_description
 from gpsl.deployment.provision import issue_replica_bundle, reissue_cluster
+from gpsl.deployment.replica_removals import load_initial_replicas, store_removals
 from gpsl.deployment.roster import (
     Roster,
     check_state_directory,
     replay_roster,
-    store_removals,
     update_grown_bundle,
 )
 from gpsl.errors import GpslError
@@ -172,17 +172,26 @@ def test_replica_bundle_stores_only_a_complete_removal_of_another_replica(tmp_pa
     replicas = initial.plan_change(
         [initial.addresses[0], initial.addresses[1], replica_set.ReplicaAddress("x")]
     )
+
+    def store_and_load(path):
+        store_removals(path, bundle := load_bundle(path, "replica"), replicas)
+        return load_initial_replicas(path, bundle, tmp_path / "state")
+
     while replicas.phase != "stable":
-        store_removals(kept_path, replicas)
+        assert store_and_load(kept_path) == initial
         replicas = replicas.advance_change()
     with monkeypatch.context() as patch:
-        patch.setattr("gpsl.deployment.provision.write_file_atomically", Mock(side_effect=PermissionError))
-        store_removals(kept_path, replicas)
+        patch.setattr(
+            "gpsl.deployment.replica_removals.write_file_atomically", Mock(side_effect=PermissionError)
+        )
+        assert store_and_load(kept_path) == initial
     assert "would accept the removed replicas" in caplog.text
-    assert load_bundle(kept_path, "replica").replicas == initial
-    for path, expected in ((kept_path, replicas), (removed_path, initial)):
-        store_removals(path, replicas)
-        assert load_bundle(path, "replica").replicas == expected
+    assert (store_and_load(kept_path), store_and_load(removed_path)) == (replicas, initial)
+    # A restored log may precede the removal, and so may a disk that is lost after that restore.
+    (log_directory := tmp_path / "restored/consensus/log").mkdir(parents=True)
+    (log_directory / "1.log").write_bytes(b"entries")
+    for name in ("restored", "state"):
+        assert load_initial_replicas(kept_path, load_bundle(kept_path, "replica"), tmp_path / name) == initial
 
 
 @pytest.mark.parametrize("serial", [1, 7])

@@ -11,7 +11,7 @@ from gpsl.client.package_confirmations import PackageConfirmations
 from gpsl.deployment.bundle import load_bundle
 from gpsl.deployment.operator import Operator
 from gpsl.deployment.recovery_override import find_proven_losses
-from gpsl.deployment.roster import store_removals
+from gpsl.deployment.replica_removals import load_initial_replicas, store_removals
 from gpsl.ledger.state import ClusterState
 from gpsl.protocol import operator_messages as api
 from gpsl.replica.bundle_certificates import load_certificate_tracker
@@ -59,10 +59,12 @@ def test_restore_with_a_read_only_bundle_keeps_a_revocation(bundles, monkeypatch
 
 
 def test_replica_with_a_read_only_bundle_keeps_a_removal(bundles, monkeypatch):
-    monkeypatch.setattr("gpsl.deployment.provision.write_file_atomically", Mock(side_effect=OSError))
-    path = bundles / "replicas/0"
-    store_removals(path, remove_replicas(load_bundle(path, "replica").replicas, (0, 1)))
-    require_promise(load_bundle(path, "replica").replicas.is_removed(2), "an empty disk trusts replica 2")
+    monkeypatch.setattr("gpsl.deployment.replica_removals.write_file_atomically", Mock(side_effect=OSError))
+    bundle = load_bundle(path := bundles / "replicas/0", "replica")
+    store_removals(path, bundle, remove_replicas(bundle.replicas, (0, 1)))
+    require_promise(
+        load_initial_replicas(path, bundle, bundles / "empty").is_removed(2), "an empty disk trusts replica 2"
+    )
 
 
 def test_leader_and_an_outdated_follower_cannot_confirm_a_replaced_package(tmp_path):

@@ -5,7 +5,6 @@ Their serial numbers are random, so this initial roster identifies the cluster, 
 """
 
 import contextlib
-import logging
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -14,16 +13,13 @@ from gpsl.consensus.interface import Entry
 from gpsl.consensus.log_segments import LOG_DIRECTORY, read_entries
 from gpsl.consensus.metadata import LogSummary, read_metadata
 from gpsl.consensus.recovery.stored_state import read_recoverable_entries
-from gpsl.consensus.replica_set import ReplicaSet
-from gpsl.deployment.bundle import Bundle, BundleFile, ClientRegistration, read_bundle_file
+from gpsl.deployment.bundle import Bundle, BundleFile, ClientRegistration
 from gpsl.deployment.provision import update_operator_bundle
 from gpsl.errors import ConfigurationError, GpslError
 from gpsl.ledger import commands
 from gpsl.ledger.replica_files import ReplicaFiles
 from gpsl.ledger.state import ClientEntry, ClusterState
 from gpsl.storage.files import LocalFileSystem, StorageError
-
-logger = logging.getLogger(__name__)
 
 
 @dataclass(frozen=True)
@@ -66,6 +62,11 @@ def _build_roster(
     return Roster(initial_clients, _list_registrations(state), all_revocations, revoked_clients)
 
 
+def has_log(state_directory: Path) -> bool:
+    segments = (ReplicaFiles(state_directory).consensus_directory / LOG_DIRECTORY).glob("*.log")
+    return any(path.stat().st_size for path in segments)
+
+
 def read_log(state_directory: Path) -> list[Entry]:
     directory = ReplicaFiles(state_directory).consensus_directory
     try:
@@ -100,8 +101,7 @@ def check_first_start(state_directory: Path, bundle: BundleFile) -> None:
     )
     if is_later_release or len(bundle.get_replicas().addresses) > 1:
         return
-    segments = (ReplicaFiles(state_directory).consensus_directory / LOG_DIRECTORY).glob("*.log")
-    if not any(path.stat().st_size for path in segments):
+    if not has_log(state_directory):
         raise ConfigurationError(
             f"--state-dir {state_directory} has no log, and --bundle, which predates gpsl 0.4.0, lists only "
             "this replica. If replicas were added since, install the bundle that `gpsl replicas change` "
@@ -128,25 +128,6 @@ def update_grown_bundle(state_directory: Path, bundle_directory: Path, bundle: B
                 f"so it would start a second cluster after a disk loss; {error}. Install the bundle that "
                 "`gpsl replicas change` wrote for it, or make this one writable for one start"
             ) from error
-
-
-def store_removals(bundle_directory: Path, replicas: ReplicaSet) -> None:
-    """Write the committed `replicas` to a replica's bundle that lacks a removal, so it outlasts the disk."""
-    try:
-        bundle = read_bundle_file(bundle_directory)
-        stored = bundle.get_replicas()
-        if (
-            replicas.phase == "stable"
-            and int(bundle.identity.name) in replicas.addresses
-            and any(replicas.is_removed(i) and not stored.is_removed(i) for i in range(replicas.next_id))
-        ):
-            update_operator_bundle(bundle_directory, replicas)
-    except GpslError as error:
-        logger.warning(
-            "%s; until it has a bundle from `gpsl reissue --replica`, this replica would accept the removed "
-            "replicas after a loss of its disk",
-            error,
-        )
 
 
 def _list_registrations(state: ClusterState) -> list[ClientRegistration]:

@@ -30,7 +30,7 @@ from gpsl.consensus.process import ConsensusConfig
 from gpsl.consensus.replica_set import ReplicaAddress, ReplicaSet
 from gpsl.deployment.bundle import load_bundle
 from gpsl.deployment.packages.archive import TASK_DIRECTORY_NAME
-from gpsl.deployment.roster import store_removals
+from gpsl.deployment.replica_removals import load_initial_replicas, store_removals
 from gpsl.errors import GpslError
 from gpsl.ledger.replica_files import ReplicaFiles
 from gpsl.ledger.state import ClusterState
@@ -134,7 +134,11 @@ class _ReplicaProcess:
         stack.callback(os.close, self._row_descriptor)
         stack.callback(self._kill_children)
         self.bundle_replicas = (
-            ReplicaSet.from_addresses(config.addresses) if config.addresses else self._bundle.replicas
+            ReplicaSet.from_addresses(config.addresses)
+            if config.addresses
+            else load_initial_replicas(
+                Path(config.bundle_directory), self._bundle, Path(config.state_directory)
+            )
         )
         self._address = self.bundle_replicas.addresses[int(self._bundle.identity.name)]
         self._gateways: list[Connection] = []
@@ -251,7 +255,7 @@ class _ReplicaProcess:
     def _handle_consensus_output(self, output: ConsensusOutput) -> None:
         self._coordinator.handle_consensus_output(output)
         if isinstance(output, ReplicasChanged) and not self._config.addresses:
-            store_removals(Path(self._config.bundle_directory), self._coordinator.replicas)
+            store_removals(Path(self._config.bundle_directory), self._bundle, self._coordinator.replicas)
 
     def _start_trainer(self) -> None:
         config = self._config

@@ -1,6 +1,7 @@
 """The random draws of an epoch. A slot is a client index; a uniformly random slot sequence is an epoch.
 
 The results depend on the NumPy version, so a coordinator logs them and never replays them.
+`gpsl.audit.replay.epoch_replay` repeats the draw of a block, so a change must keep stored runs auditable.
 """
 
 from collections import Counter
