@@ -57,3 +57,10 @@ def test_each_evaluation_of_new_client_weights_counts():
         exposure = count_equations(windows, *SIZES, evaluation_interval_steps=1)
         assert exposure.validation_equations == expected_count / 5
         assert exposure.determining_epochs == expected_epoch
+
+
+@pytest.mark.parametrize(("trains_client", "expected_count"), [(True, 5), (False, 1)])
+def test_moving_average_has_new_weights_after_the_last_client_update(trains_client, expected_count):
+    windows = [WindowPlan(1, 0, trains_client)] + [WindowPlan(1, 0, False)] * 4
+    exposure = count_equations(windows, *SIZES, evaluation_interval_steps=1, has_moving_average=True)
+    assert exposure.validation_equations == expected_count / 5

@@ -42,6 +42,7 @@ def test_sample_counts_alone_define_a_population(tmp_path):
         ("[population]\nsample_counts = [0, 0]", "has 0 samples"),
         ("[population]\nsample_counts = [300, -1]", r"sample_counts\[1\]"),
         ("[population]\nsample_counts = [255]", "fewer than training.batch_size = 256"),
+        ("[population]\nsample_counts = [999_999_999, 1]", "more than a run's limit of 999999999"),
         ("[population]\nsample_counts = [300]\nclients = 2", "sample_counts has 1 entries"),
         ("[population]\nsample_counts = [300]\ntotal_samples = 2", "sums to 300"),
         ("[population]\nsample_counts = [300]\nmax_samples = 2", "contains 300"),

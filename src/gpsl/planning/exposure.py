@@ -35,12 +35,14 @@ def count_equations(
     has_varying_activations: bool = False,
     abandoned_window_count: int = 0,
     evaluation_interval_steps: int | None = None,
+    has_moving_average: bool = False,
 ) -> Exposure:
     """The sizes count one sample's values. `parameter_count` covers the trainable client-side parameters.
 
     Without `has_varying_activations`, every further epoch on the final weights repeats the same activations.
     The first `abandoned_window_count` windows are a failed trial, whose successor begins at epoch 1 again.
     `evaluation_interval_steps` is None for a Task without validation.
+    With `has_moving_average`, the evaluated weights still change after the last client-side update.
     """
     sample_count = min(pool_size, batch_size * sum(window.step_count for window in windows))
     value_count = sample_count * input_size
@@ -63,7 +65,7 @@ def count_equations(
             share = Fraction(value_count - previous_count, equation_count - previous_count)
             epoch = math.ceil((completed_rows + share * new_rows) / sample_count)
         completed_rows += window_rows
-        has_new_weights |= window.trains_client
+        has_new_weights |= window.trains_client or (has_moving_average and gradient_count > 0)
         if evaluation_interval_steps and has_new_weights:
             is_checkpoint = completed_rows // batch_size % evaluation_interval_steps < window.step_count
             if is_checkpoint or index == len(windows) - 1:

@@ -382,6 +382,7 @@ def _measure_exposure(
         is_varying,
         schedule.abandoned_window_count,
         request.workload.training.checkpoint_interval_steps if measurement.has_validation else None,
+        has_moving_average=request.workload.training.ema_decay > 0,
     )
 
 

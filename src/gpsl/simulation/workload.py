@@ -9,6 +9,7 @@ from typing import Annotated, Any, Literal
 
 from msgspec import Meta
 
+from gpsl.sampling.draws import MAX_POOL_SAMPLES
 from gpsl.schedule.windows import RunLength
 from gpsl.settings import PositiveFloat, PositiveInt, RunSettings, Table
 
@@ -210,6 +211,11 @@ class Workload(RunSettings, frozen=True, kw_only=True):
             raise ValueError(
                 f"the population has {self.population.pool_size} samples, fewer than "
                 f"training.batch_size = {self.training.batch_size}"
+            )
+        if self.population.pool_size > MAX_POOL_SAMPLES:
+            raise ValueError(
+                f"the population has {self.population.pool_size} samples, more than a run's limit of "
+                f"{MAX_POOL_SAMPLES}"
             )
         for key in ("uplinks_mbit_s", "downlinks_mbit_s"):
             values, client_count = getattr(self.network, key), self.population.client_count
