@@ -85,3 +85,11 @@ def test_best_checkpoint_of_an_ended_ranking_is_kept(monkeypatch, has_new_code):
     monkeypatch.setattr("gpsl.ledger.ranking.Ranking.is_incomparable", lambda *_: not has_new_code)
     best.add_evaluation(commands.RecordEvaluation(2, 8, {"loss": 2.0}, [], []))
     assert best.list_steps() == {1, 2}
+
+
+@pytest.mark.parametrize(("metric", "expected_steps"), [("auroc_gap", {1, 2}), ("auroc_mean", {2})])
+def test_own_metric_with_the_auroc_prefix_keeps_both_directions(metric, expected_steps):
+    best = BestCheckpoints()
+    for step, value in enumerate([0.1, 0.9, 0.5], 1):
+        best.add_evaluation(commands.RecordEvaluation(step, 8, {metric: value}, [], []))
+    assert best.list_steps() == expected_steps

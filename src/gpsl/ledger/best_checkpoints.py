@@ -2,9 +2,8 @@
 
 import msgspec
 
-from gpsl.errors import ConfigurationError
 from gpsl.ledger.commands import RecordEvaluation
-from gpsl.ledger.metric_goal import MetricGoal
+from gpsl.ledger.metric_goal import LOSS, MetricGoal
 from gpsl.ledger.ranking import Ranking
 
 
@@ -39,10 +38,7 @@ class BestCheckpoints(msgspec.Struct):
 
 
 def _list_goals(metric_name: str) -> list[MetricGoal]:
-    """Only the operator knows the direction of a Task's own metric."""
-    try:
-        if (goal := MetricGoal.parse(metric_name)).name == metric_name:
-            return [goal]
-    except ConfigurationError:
-        pass
+    """Only the operator knows the direction of a Task's own metric, whose name may start with `auroc_`."""
+    if metric_name in (LOSS, "accuracy", "auroc_mean"):
+        return [MetricGoal.parse(metric_name)]
     return [MetricGoal(metric_name, True), MetricGoal(metric_name, False)]
