@@ -27,7 +27,9 @@ class Leader:
         self.run = MagicMock(
             **{"is_stopped": False, "is_finished": False, "sealed_windows": []} | run_fields,
             accepted_unreadable_counts={},
+            max_sample_counts={0: 1000},
         )
+        self.run.settings.training.batch_size = 10
         self.run.settings.cluster.departure_timeout_s = 86_400.0
         self.membership = Mock(problems={})
         self.opener = self.changes = Mock()
@@ -36,11 +38,13 @@ class Leader:
         self.reports = SampleReports(self.run, self.membership, Mock(), Mock())
         self.now = 1000.0
 
-    def report_burst(self, window_index, start, stop):
+    def report_burst(self, window_index, start, stop, is_scattered=False):
         """Return whether those samples of client 0 may be dropped."""
-        window = Mock(spec_set=["spec", "state"])
-        window.spec = SimpleNamespace(window=window_index)
-        burst = wire.RowFailure(0, "OSError", stop - start, burst_ranges=[(start, stop)])
+        window = Mock(spec_set=["spec", "state", "step_count"], step_count=1)
+        window.spec = SimpleNamespace(window=window_index, completed_steps=window_index)
+        burst = wire.RowFailure(
+            0, "OSError", stop - start, burst_ranges=[] if is_scattered else [(start, stop)]
+        )
         return self.reports.classify_burst(window, 0, burst, self.now)
 
 
@@ -88,8 +92,21 @@ def test_accept_loss_covers_only_the_burst_that_the_status_has_shown(window_inde
     assert not leader.report_burst(window_index, *later_range)
 
 
-@pytest.mark.parametrize(("accepted_count", "is_dropped"), [(1000, False), (20, True)])
-def test_burst_is_retried_unless_its_measured_count_is_accepted(accepted_count, is_dropped):
-    leader = Leader(max_sample_counts={0: 1000})
+@pytest.mark.parametrize("accepted_count", [1000, 20])
+def test_burst_is_retried_whatever_count_the_drop_guard_has_accepted(accepted_count):
+    leader = Leader()
     leader.run.accepted_unreadable_counts[0] = accepted_count
-    assert leader.report_burst(0, 100, 120) is is_dropped
+    assert not leader.report_burst(0, 100, 120)
+
+
+@pytest.mark.parametrize("is_scattered", [False, True])
+@pytest.mark.parametrize(("sample_count", "max_gap_steps"), [(6, 200), (200, 10)])
+def test_accepted_burst_is_retried_only_after_its_reports_have_ended(
+    sample_count, max_gap_steps, is_scattered
+):
+    leader, interval_steps = Leader(), max_gap_steps + 1
+    assert not leader.report_burst(50, 0, sample_count, is_scattered)
+    leader.reports.end_retries(0, sample_count)
+    for step in range(50, 50 + 5 * interval_steps, interval_steps):
+        assert leader.report_burst(step, 0, sample_count, is_scattered)
+    assert not leader.report_burst(step + interval_steps + 1, 0, sample_count, is_scattered)

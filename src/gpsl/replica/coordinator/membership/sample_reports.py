@@ -42,6 +42,11 @@ MAX_ATTEMPTS_FOR_CHANGED_SAMPLES = 3
 MAX_COINCIDENTAL_RANGE = 16
 """Among many scattered corrupt samples, this many may be adjacent by chance."""
 
+MAX_UNREPORTED_SAMPLES = 20
+"""A burst has ended once the run should have drawn this many of its samples since the last report."""
+MAX_UNREPORTED_EPOCHS = 2
+"""Any range of steps of this length contains a whole epoch, and so each sample of a small burst."""
+
 Burst = local.UnreadableResult | wire.RowFailure
 
 
@@ -80,9 +85,24 @@ class _PersistentBursts:
     max_size: int = 0
     ranges: set[tuple[int, int]] = dataclasses.field(default_factory=set)
     is_scattered: bool = False
+    estimated_size: int = 0
+    last_reported_step: int = 0
+    """The last step of the latest window with an unreadable sample that was no outage."""
+
+    def has_ended(self, step: int, epoch_steps: float) -> bool:
+        """Return whether the run has reached `step` without a report that these bursts would have caused."""
+        unreported_epochs = (step - self.last_reported_step) / epoch_steps
+        return (
+            unreported_epochs > MAX_UNREPORTED_EPOCHS
+            or unreported_epochs * self.estimated_size > MAX_UNREPORTED_SAMPLES
+        )
+
+    def record_report(self, step: int) -> None:
+        self.last_reported_step = max(self.last_reported_step, step)
 
     def add_burst(self, event: Burst) -> None:
-        self.max_size = max(self.max_size, _get_max_burst_size(event.burst_size))
+        self.estimated_size = max(self.estimated_size, event.burst_size)
+        self.max_size = _get_max_burst_size(self.estimated_size)
         self.ranges.update(event.burst_ranges)
         self.is_scattered |= (
             event.burst_size > sum(stop - start for start, stop in self.ranges) or not event.burst_ranges
@@ -163,6 +183,7 @@ class SampleReports:
                 self._accepted_samples[client].update(held.unconfirmed_samples)
                 if held.burst:
                     self._persistent_bursts[client].add_burst(held.burst)
+                    self._persistent_bursts[client].record_report(self._get_step_range(held.window)[1])
 
     def allow_new_attempt(self, client: int) -> bool:
         """Two of its passes differ. A replaced sample needs a new attempt, but a defect must time out."""
@@ -305,17 +326,25 @@ class SampleReports:
             self._changes.propose_change(head_error)
 
     def _is_outage(self, window: Window | None, client: int, event: Burst) -> bool:
+        """The drop guard's accepted count identifies no sample, so it exempts no burst from its retries."""
+        run, (start_step, stop_step) = self._run, self._get_step_range(window)
+        epoch_steps = max(1.0, sum(run.max_sample_counts.values()) / run.settings.training.batch_size)
+        if self._persistent_bursts[client].has_ended(start_step, epoch_steps):
+            del self._persistent_bursts[client]
         bursts = self._persistent_bursts[client]
-        accepted_count = self._run.accepted_unreadable_counts.get(client, 0)
-        if accepted_count and accepted_count >= self._run.max_sample_counts.get(client, 0):
-            accepted_count = 0  # Until the epoch ends, that is a limit for the guard, and no measured count.
-        if event.burst_size <= accepted_count or bursts.contains_burst(event):
-            return False
-        held = self._held.get((client, window.spec.window)) if window else None
-        if held is None or held.outage_duration_s < self._timeout_s:
-            return True
-        bursts.add_burst(event)
+        if event.burst_size and not bursts.contains_burst(event):
+            held = self._held.get((client, window.spec.window)) if window else None
+            if held is None or held.outage_duration_s < self._timeout_s:
+                return True
+            bursts.add_burst(event)
+        bursts.record_report(stop_step)
         return False
+
+    def _get_step_range(self, window: Window | None) -> tuple[int, int]:
+        """Return the step counts before and after `window`, or else the committed count twice."""
+        if window is None:
+            return self._run.step_count, self._run.step_count
+        return window.spec.completed_steps, window.spec.completed_steps + window.step_count
 
     def _report_problem(self, client: int, detail: str, is_outage: bool) -> None:
         """The numbers in `detail` differ between windows, so only the first report of a kind is logged."""
