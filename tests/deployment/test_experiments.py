@@ -212,7 +212,8 @@ def test_two_tasks_are_delivered_approved_queued_trained_compared_and_evaluated(
 
         # The trained run continues after its evaluation, unless the leader hides a later training run.
         time_path = fleet.bundles / "operator" / SIGNING_TIME_FILE_NAME
-        time_path.write_text(str(int(signing_time := time_path.read_text()) + 1))
+        latest_ms = int((signing_time := time_path.read_text()).split()[-2])
+        time_path.write_text(f"{signing_time}{latest_ms + 1} {bytes(16).hex()}\n")
         assert "suspect the leader" in run_operator("run", "continue", "--epochs", 3, exit_code=1).stderr
         time_path.write_text(signing_time)
         run_operator("run", "continue", "--epochs", 3)

@@ -17,6 +17,7 @@ from gpsl.cli.common import (
     print_lines,
     select_run,
 )
+from gpsl.cli.run_package import delete_signing_time
 from gpsl.errors import ConfigurationError
 
 if TYPE_CHECKING:
@@ -83,6 +84,7 @@ def delete_run(
     call_leader(operator, api.DeleteRun(run.run_id, run in run_list.queued_runs), api.Done)
     label = format_run_label(run.run_id.hex(), run.settings.name)
     if run in run_list.queued_runs:
+        delete_signing_time(run.run_id, bundle)
         print_lines(f"Removed run {label} from the queue.")
     else:
         deleted = "model states and the Task package" if run.settings.package else "model states"

@@ -26,7 +26,9 @@ if TYPE_CHECKING:
     from gpsl.settings import DeclaredRow, RunSettings, TaskPackage
 
 SIGNING_TIME_FILE_NAME = "training-signing-time"
-"""In the operator's bundle: `signed_at_ms` of the last training run that it has started or queued."""
+"""In the operator's bundle: a line with `signed_at_ms` and the id of each submitted training run."""
+MAX_SIGNING_TIMES = 256
+"""This exceeds the limit of the queue, all of whose runs may be deleted."""
 
 
 def write_task_files(
@@ -110,11 +112,32 @@ def sign_task(
     return settings
 
 
-def record_signing_time(settings: "RunSettings", bundle: Path) -> None:
+def record_signing_time(run_id: bytes, settings: "RunSettings", bundle: Path) -> None:
     """Call this when the cluster has accepted a run."""
     if settings.package and not settings.is_evaluation:
         with contextlib.suppress(OSError):  # The bundle may be read-only.
-            (bundle / SIGNING_TIME_FILE_NAME).write_text(str(settings.package.signed_at_ms))
+            times_ms = _read_signing_times(bundle) | {run_id.hex(): settings.package.signed_at_ms}
+            _write_signing_times(times_ms, bundle)
+
+
+def delete_signing_time(run_id: bytes, bundle: Path) -> None:
+    """Call this when the operator has deleted a queued run, whose package has therefore replaced no other."""
+    with contextlib.suppress(OSError):
+        if (times_ms := _read_signing_times(bundle)).pop(run_id.hex(), None) is not None:
+            _write_signing_times(times_ms, bundle)
+
+
+def _read_signing_times(bundle: Path) -> dict[str, int]:
+    try:
+        lines = [line.partition(" ") for line in (bundle / SIGNING_TIME_FILE_NAME).read_text().splitlines()]
+        return {run_id: int(time_ms) for time_ms, _, run_id in lines}
+    except (FileNotFoundError, ValueError):
+        return {}
+
+
+def _write_signing_times(times_ms: dict[str, int], bundle: Path) -> None:
+    lines = [f"{time_ms} {run_id}\n" for run_id, time_ms in times_ms.items()]
+    (bundle / SIGNING_TIME_FILE_NAME).write_text("".join(lines[-MAX_SIGNING_TIMES:]))
 
 
 def renew_package(
@@ -132,17 +155,16 @@ def renew_package(
 
     if settings.package is None:
         return None
-    signer, path, latest_ms = Signer(Credentials.from_directory(bundle)), bundle / SIGNING_TIME_FILE_NAME, 0
+    signer, path = Signer(Credentials.from_directory(bundle)), bundle / SIGNING_TIME_FILE_NAME
     try:
         verify_signature(settings, signer.authority)
     except PackageError:
         return None
-    with contextlib.suppress(FileNotFoundError, ValueError):
-        latest_ms = int(path.read_text())
-    if settings.package.signed_at_ms < latest_ms:
+    if settings.package.signed_at_ms < max(_read_signing_times(bundle).values(), default=0):
         raise GpslError(
-            "this bundle has signed a later training run than the leader reports. If you have deleted that "
-            f"run from the queue, or restored the replicas, delete {path}. Otherwise, suspect the leader"
+            "this bundle has signed a later training run than the leader reports. If another bundle has "
+            f"deleted that run from the queue, or you have restored the replicas, delete {path}. "
+            "Otherwise, suspect the leader"
         )
     settings = replace_signature(settings, signer, _choose_signing_time_ms(run_list))
     return (sign_single_replica(settings, signer) if has_single_replica else settings).package

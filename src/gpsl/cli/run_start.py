@@ -134,7 +134,7 @@ def submit_run(operator: "Operator", request: "StartRun", bundle: Path) -> None:
     call_leader(operator, request, api.Done)
     with contextlib.suppress(OSError):  # Without the file, the clients refuse a repeated sample order.
         (bundle / RUN_MARKER_FILE_NAME).touch(0o600)
-    record_signing_time(request.settings, bundle)
+    record_signing_time(request.run_id, request.settings, bundle)
     run_list = call_leader(operator, api.ListRuns(), api.RunList)
     is_waiting = any(run.run_id == request.run_id for run in run_list.queued_runs)
     print_lines(f"{'Queued' if is_waiting else 'Started'} run {request.run_id.hex()}.")
