@@ -414,6 +414,13 @@ def test_client_omitted_from_an_epoch_fails(tmp_path):
     assert_violation(run.commit_windows().audit(tmp_path), "P4", "omits 'clinic-5' without a departure")
 
 
+def test_client_that_a_restored_revocation_excludes_may_be_omitted(tmp_path):
+    run = start_run(window_steps=80, epochs=2).commit_windows(1)
+    run.append(commands.RestoreRevocations([], [5]))
+    run.open_epoch(absent_clients=[5])
+    assert get_verdict(run.commit_windows().audit(tmp_path), "P4").status == "passed"
+
+
 def test_return_with_too_many_skipped_slots_fails(tmp_path):
     run = start_run()
     run.depart_client(4)

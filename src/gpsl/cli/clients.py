@@ -197,6 +197,8 @@ def _is_excluded_by_operator(operator: "Operator", client: "ClientStatus") -> bo
     """Return whether an operator has revoked the client, or dropped it from a run that can go on."""
     from gpsl.protocol import operator_messages as api
 
+    if client.is_dropped_from_suspended_run:
+        return True
     if client.state != "departed":
         return client.state == "revoked"
     run = call_leader(operator, api.GetStatus(), api.ReplicaStatus).run

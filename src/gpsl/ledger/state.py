@@ -215,19 +215,39 @@ class ClusterState(msgspec.Struct):
         before, after = self._find_unopposed_replacements(), merged._find_unopposed_replacements()
         opposed_serials = self.find_opposed_serials(lost)
         amended_digests = {b"", *(item.entry_digest for item in merged.revocations if item.remaining_serials)}
-        return [
-            (client, serial)
-            for client, entry in enumerate(self.clients)
-            if opposed_serials.issuperset(entry.serials) and entry.revocation_digest in amended_digests
-            for serial in _resolve_serials([entry.last_serial], after)
-            if serial not in _resolve_serials([entry.last_serial], before)
-        ]
+        readmissions, replacements = [], self.find_replacements()
+        for client, entry in enumerate(self.clients):
+            if opposed_serials.issuperset(entry.serials) and entry.revocation_digest in amended_digests:
+                serials = [entry.last_serial]
+                if entry.serials:  # The other history has revoked a predecessor of these renewals.
+                    serials += _find_predecessors(entry.serials, replacements)
+                excluded_serials = opposed_serials.union(_resolve_serials(serials, before))
+                readmissions += [
+                    (client, serial)
+                    for serial in _resolve_serials(serials, after)
+                    if serial not in excluded_serials
+                ]
+        return readmissions
 
     def find_opposed_serials(self, lost: list[commands.Revocation]) -> set[int]:
         """Return the renewals that `lost` voids, because another history has revoked their client."""
         merged = ClusterState(revocations=[*self.revocations, *lost])
         valid_serials = {serial for entry in self.clients for serial in entry.serials}
-        return merged._list_opposed_serials() - (self._list_opposed_serials() & valid_serials)
+        opposed_serials = merged._list_opposed_serials() - (self._list_opposed_serials() & valid_serials)
+        # No revocation links a pending renewal to its client's other certificates. Only the roster does.
+        replacements, unopposed = merged.find_replacements(), merged._find_unopposed_replacements()
+        revoked_serials = {
+            serial for item in lost if not item.remaining_serials for serial in item.serials
+        } & replacements.keys()
+        renewals = {serial: later for serial, later in replacements.items() if serial not in revoked_serials}
+        linked_serials = {serial for item in lost for serial in item.serials}
+        linked_serials.update(_resolve_serials(list(revoked_serials), unopposed))
+        for entry in self.clients:
+            if opposed_serials.intersection(entry.serials) or revoked_serials.intersection(
+                _resolve_serials(entry.serials, renewals)
+            ):
+                opposed_serials |= set(entry.serials) - linked_serials
+        return opposed_serials
 
     def _list_opposed_serials(self) -> set[int]:
         replacements, unopposed = self.find_replacements(), self._find_unopposed_replacements()
@@ -458,6 +478,11 @@ def _resolve_serials(serials: list[int], replacements: dict[int, list[int]]) -> 
             visited_serials.append(serial)
             stack += reversed(replacements.get(serial, []))
     return [serial for serial in visited_serials if serial not in replacements]
+
+
+def _find_predecessors(serials: list[int], replacements: dict[int, list[int]]) -> list[int]:
+    """Return the revoked serial numbers that one of `serials` has replaced, directly or indirectly."""
+    return [old for old in replacements if not set(serials).isdisjoint(_resolve_serials([old], replacements))]
 
 
 def fold_client_name(name: str) -> str:

@@ -217,6 +217,8 @@ class ClientStatus(msgspec.Struct):
     task_digest: str = ""
     """The digest of the Task code which the client has imported."""
     policy: DeclaredPolicy = DeclaredPolicy()
+    is_dropped_from_suspended_run: bool = False
+    """Whether an operator has dropped it from the training run that only evaluations have followed."""
 
 
 # Requests that every replica answers.

@@ -8,6 +8,7 @@ from unittest.mock import Mock
 import pytest
 from msgspec.structs import replace
 
+from gpsl.consensus.interface import ConsensusStatus
 from gpsl.deployment.bundle import load_bundle, read_bundle_file
 from gpsl.deployment.provision import provision_cluster
 from gpsl.deployment.revocation_file import FILE_NAME, RevocationFile, read_revocations
@@ -139,6 +140,36 @@ def test_renewal_of_another_history_does_not_undo_a_revocation(order, is_readmit
     assert restored.state.clients[-1].serials == [4] * is_readmitted
 
 
+@pytest.mark.parametrize("is_readmitted", [False, True])
+@pytest.mark.parametrize("history", ["direct", "renewed before the revocation", "renewed before the backup"])
+def test_pending_renewal_does_not_undo_a_revocation(history, is_readmitted):
+    renewal = [api.RegisterClients([("West", 3)], revokes_others=True)]
+    requests = [api.RevokeClient("West"), api.RegisterClients([("West", 4)])][: 1 + is_readmitted]
+    revoked = register_client(*renewal * (history == "renewed before the revocation"), *requests)
+    restored = register_client(
+        *renewal * (history == "renewed before the backup"), api.RegisterClients([("West", 5)])
+    )
+    report = revoked.state.revocations
+    assert 5 not in (preview := restored.state.preview_clients(report)[-1].serials)
+    send_event(restored, local.RevocationsReported(report))
+    assert restored.state.clients[-1].serials == preview
+    assert preview == [4] * is_readmitted
+
+
+@pytest.mark.parametrize("is_from_bundle", [False, True])
+def test_lost_revocation_departs_a_client_that_has_not_reported(is_from_bundle):
+    replica, revocations = register_client(), [Revocation(b"digest", (2,), ())]
+    replica.start_run()
+    if is_from_bundle:
+        replica.coordinator.handle_consensus_output(ConsensusStatus("follower", 1, None))
+        replica.coordinator.certificates.add_revocations(revocations)
+        replica.coordinator.handle_consensus_output(ConsensusStatus("leader", 1, 0))
+        replica.commit_proposals()
+    else:
+        send_event(replica, local.RevocationsReported(revocations))
+    assert {c: departure.reason for c, departure in replica.state.run.departures.items()} == {2: "revoked"}
+
+
 def test_readmission_survives_a_second_restore():
     requests = [api.RevokeClient("West"), api.RegisterClients([("West", 3)])]
     report = local.RevocationsReported(register_client(*requests).state.revocations)
@@ -239,3 +270,15 @@ def test_bundle_of_format_2_gives_the_expiry_of_the_initial_clients(bundles):
     expected = load_bundle(bundles / "own/clients/North", "client").expires_at
     assert contents.get_client_expiry() == expected
     assert abs(replace(contents, client_expiry=None).get_client_expiry() - expected) < timedelta(hours=1)
+
+
+def test_status_names_an_expired_certificate_until_its_renewal():
+    replica = register_client(api.RegisterClients([("East", 3)], expires_at=datetime(1971, 1, 1, tzinfo=UTC)))
+    replica.start_run()
+    assert not replica.coordinator.get_status().leader.client_problems
+    replica.now = datetime(1971, 1, 2, tzinfo=UTC).timestamp()
+    assert replica.coordinator.get_status().leader.client_problems == {
+        "East": "its certificate expired on 1971-01-01; `gpsl clients renew` issues a new bundle"
+    }
+    replica.send_request(api.RegisterClients([("East", 4)], expires_at=EXPIRY))
+    assert not replica.coordinator.get_status().leader.client_problems

@@ -30,6 +30,7 @@ class Replica:
     def __init__(self, role="leader", has_validation=False):
         self.now, self.payloads, self.replies, self.has_validation = 0.0, deque(), [], has_validation
         environment = Mock(gateway_count=1, get_time=lambda: self.now, read_blob=lambda _: bytes(4))
+        environment.get_wall_time = environment.get_time
         environment.send_to_consensus, environment.send_to_gateway = self._add_proposal, self._add_reply
         self.state, self.health_reports = ClusterState(), []
         self.coordinator = Coordinator(0, self.state, [("North", 1), ("South", 1)], environment)

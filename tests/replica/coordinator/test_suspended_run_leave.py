@@ -2,20 +2,24 @@
 
 import json
 
-from gpsl.cli import run_list
+from gpsl.cli import clients, run_list
 from gpsl.ledger import commands
 from gpsl.protocol import client_messages as wire
 from gpsl.protocol import operator_messages as api
+from gpsl.protocol.chain_messages import ChainHead
 from gpsl.replica.messages import trainer_messages as trainer
+from gpsl.replica.messages.gateway_messages import ChainHeadReported
 from gpsl.schedule.memory import TensorSizes
 from gpsl.settings import RunSettings
 from tests.replica.coordinator.test_operator_requests import Replica
 from tests.simulations.cluster.model import FINGERPRINT
 
 
-def start_evaluation():
+def start_evaluation(dropped_names=()):
     replica = Replica()
     replica.start_run()
+    for name in dropped_names:
+        replica.send_request(api.DropClients([name]))
     replica.finish_run()
     settings = RunSettings(is_evaluation=True)
     replica.coordinator.leadership.end_run_leadership()
@@ -73,3 +77,31 @@ def test_list_has_a_continued_run_before_its_evaluation(monkeypatch, capsys):
     monkeypatch.setattr(run_list, "call_leader", lambda _, request, __: replica.send_request(request))
     run_list.list_runs(None, is_json=True)
     assert [row["kind"] for row in json.loads(capsys.readouterr().out)] == ["training", "evaluation"]
+
+
+def test_add_readmits_a_client_that_was_dropped_from_the_suspended_run():
+    replica = start_evaluation(["South"])
+
+    def list_excluded_names():
+        rows = replica.send_request(api.ListClients()).clients
+        return [row.name for row in rows if clients._is_excluded_by_operator(None, row)]
+
+    assert list_excluded_names() == ["South"]
+    replica.send_request(api.RegisterClients([("South", 2)], purpose="admit"))
+    assert not list_excluded_names()
+
+
+def test_restored_queue_omits_a_run_of_which_a_client_has_commits(caplog):
+    replica = Replica()
+    replica.start_run()
+    replica.finish_run()
+    replica.coordinator.leadership.end_run_leadership()
+    for run_id in (b"lost", b"new"):
+        replica.commit_commands(commands.QueueRun(commands.StartRun(run_id, RunSettings(), None, None)))
+    heads = tuple(ChainHead(run_id, 3, bytes(32)) for run_id in (b"first", b"lost"))
+    replica.coordinator.handle_gateway_events(0, [ChainHeadReported("North", heads)])
+    for replica.now in (0, 10, 20):
+        replica.coordinator._run_queue.handle_tick()
+        replica.commit_proposals()
+    assert replica.state.run.run_id == b"new" and replica.state.cancelled_run_ids == [b"lost"]
+    assert f"queued run {b'lost'.hex()} is deleted" in caplog.text

@@ -215,6 +215,8 @@ def extract_run(
             case commands.RestoreRevocations():
                 valid_clients.difference_update(command.revoked_clients)
                 valid_clients.update(client for client, _ in command.readmissions)
+                if training_run and training_run is not run:
+                    training_run.entries.append_item(entry, len(entry.payload))
             case commands.ChangeSettings() | commands.StopRun() | commands.RecordLeave() if (
                 command.is_for_suspended_run
             ):

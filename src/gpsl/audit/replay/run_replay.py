@@ -112,6 +112,8 @@ class _RunReplay:
                     self._add_drop("acceptance", client, 0, "inputs above max_input_ratio")
             case commands.RevokeClient():
                 self._expected_members.discard(command.client)
+            case commands.RestoreRevocations():
+                self._expected_members.difference_update(command.revoked_clients)
             case commands.RecordBuild():
                 if self._early_stopping and self.history.builds:
                     self._early_stopping.record_build(command.build, self.history.builds[-1].build)

@@ -93,7 +93,9 @@ class Coordinator:
         self._was_evaluating = False
         self._client_hours = ClientHours()
         self._policies = PolicyRecorder()
-        self._run_queue = RunQueue(self.leadership, self.task, environment.get_time)
+        self._run_queue = RunQueue(
+            self.leadership, self.task, environment.get_time, self.operator_requests.client_heads
+        )
         self._last_device_error: tuple[bytes, int] | None = None
         """The run id and the committed step count at the trainer's last device error."""
         self._trainer_exits = TrainerExits()
@@ -293,6 +295,9 @@ class Coordinator:
             leader.trainer_busy_s, leader.commit_age_s = self.health.trainer_busy_s, now - self._committed_at
             for client, text in self._client_hours.describe_absences().items():
                 leader.client_problems[state.clients[client].name] = text
+            leader.client_problems |= status.describe_expired_clients(
+                state, self.leadership.run_leader, self._environment.get_wall_time()
+            )
             leader.client_releases = Counter(p.release for p in self.leadership.client_profiles.values())
         deletion_problem = self.store.deletion_tracker.problem
         return api.ReplicaStatus(
@@ -401,18 +406,19 @@ class Coordinator:
             self._resign()
         if output.role == "leader" and self.leadership.proposer is None:
             proposer = self.leadership.begin_term(output.term)
-            self.certificates.begin_term(proposer, self._initial_roster)
+            revoked_clients = self.certificates.begin_term(proposer, self._initial_roster)
             seal_inherited_windows(proposer)
-            exclude_revoked_clients(proposer, None)
+            exclude_revoked_clients(proposer, None, revoked_clients)
             depart_leaving_clients(proposer, None)
 
     def _handle_reported_revocations(self, revocations: list[commands.Revocation]) -> None:
         self.certificates.add_revocations(revocations)
         self._is_roster_stale = True
-        if self.leadership.proposer and self.certificates.restore_revocations(self.leadership.proposer):
+        proposer = self.leadership.proposer
+        if proposer and (restoration := self.certificates.restore_revocations(proposer)):
             # The windows in flight may have rows from a revoked certificate.
             self.leadership.end_run_leadership()
-            exclude_revoked_clients(self.leadership.proposer, None)
+            exclude_revoked_clients(proposer, None, restoration.revoked_clients)
 
     def _apply_entry(self, entry: consensus.Entry) -> None:
         state = self.state

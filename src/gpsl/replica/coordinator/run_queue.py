@@ -1,18 +1,23 @@
 """Starts the first queued run once the current run and its final evaluation have ended.
 
 The queue is replicated state, and the `StartRun` entry removes its run from it. So any leader starts each run
-exactly once.
+exactly once. After a restore of all replicas, a queued run that a client has already trained in is deleted,
+because that client would refuse it, and any other would repeat its batches.
 """
 
-from collections.abc import Callable
+import logging
+from collections.abc import Callable, Mapping
 
 from msgspec.structs import replace
 
-from gpsl.ledger.commands import RecordEvaluation
+from gpsl.ledger.commands import DeleteRun, RecordEvaluation
+from gpsl.protocol.chain_messages import ChainHead
 from gpsl.replica.coordinator.evaluation import find_unevaluated_checkpoint
 from gpsl.replica.coordinator.leadership import Leadership
 from gpsl.replica.coordinator.task_preparation import TaskPreparation
 from gpsl.replica.messages import trainer_messages as trainer
+
+logger = logging.getLogger(__name__)
 
 START_DELAY_S = 3.0
 """For this long one leader serves the ended run, so that the clients get its last links for their records."""
@@ -23,7 +28,14 @@ _EVALUATION_OPERATIONS = {
 
 
 class RunQueue:
-    def __init__(self, leadership: Leadership, task: TaskPreparation, get_time: Callable[[], float]) -> None:
+    def __init__(
+        self,
+        leadership: Leadership,
+        task: TaskPreparation,
+        get_time: Callable[[], float],
+        client_heads: Mapping[str, tuple[ChainHead, ...]],
+    ) -> None:
+        self._client_heads = client_heads
         self._leadership = leadership
         self._task = task
         self._get_time = get_time
@@ -40,6 +52,14 @@ class RunQueue:
             self._start_time = self._get_time() + START_DELAY_S
         if proposer.proposed.queued_runs and self._get_time() >= self._start_time:
             start = proposer.proposed.queued_runs[0]  # An entry of format 6 lacks the field.
+            if any(head.run_id == start.run_id for heads in self._client_heads.values() for head in heads):
+                logger.warning(
+                    "queued run %s is deleted: a client has commits of it that the ledger has lost, as after "
+                    "a restore from a backup; `gpsl run start --queue` repeats it under a new id",
+                    start.settings.name or start.run_id.hex(),
+                )
+                proposer.propose(DeleteRun(start.run_id))
+                return
             proposer.propose(replace(start, suspends_training_run=start.settings.is_evaluation))
             self._leadership.end_run_leadership()
             self._start_time = None

@@ -46,11 +46,12 @@ class CertificateTracker:
             if use.serial in state.clients[client].serials
         }
 
-    def begin_term(self, proposer: Proposer, initial_roster: list[tuple[str, int]]) -> None:
+    def begin_term(self, proposer: Proposer, initial_roster: list[tuple[str, int]]) -> list[int]:
+        """Return the clients that a restored revocation has revoked."""
         clients = proposer.proposed.clients
         if not clients and initial_roster:
             proposer.propose(commands.RegisterClients(initial_roster, expires_at=self.initial_expiry))
-        self.restore_revocations(proposer)
+        restoration = self.restore_revocations(proposer)
         undated = [
             (client, serial)
             for client, (entry, (_, serial)) in enumerate(zip(clients, initial_roster, strict=False))
@@ -60,20 +61,23 @@ class CertificateTracker:
             proposer.propose(commands.RecordExpiry(undated, self.initial_expiry))
         for use in list(self._certificates_in_use.values()):
             self.handle_certificate_use(use, proposer)
+        return restoration.revoked_clients if restoration else []
 
     def add_revocations(self, revocations: Iterable[Revocation]) -> None:
         self._reported |= dict.fromkeys(revocations)
 
-    def restore_revocations(self, proposer: Proposer) -> bool:
-        """Propose the reported revocations that the ledger lacks. Return whether there were any."""
+    def restore_revocations(self, proposer: Proposer) -> commands.RestoreRevocations | None:
+        """Propose the reported revocations that the ledger lacks. Return that command, if any."""
         state = proposer.proposed
         if lost := state.find_unknown_revocations(self._reported):
             entries = zip(state.clients, state.preview_clients(lost), strict=True)
             clients = [client for client, (old, new) in enumerate(entries) if old.serials and not new.serials]
             readmissions = tuple(state.find_lost_readmissions(lost))
             opposed_serials = tuple(sorted(state.find_opposed_serials(lost)))
-            proposer.propose(commands.RestoreRevocations(lost, clients, readmissions, opposed_serials))
-        return bool(lost)
+            restoration = commands.RestoreRevocations(lost, clients, readmissions, opposed_serials)
+            proposer.propose(restoration)
+            return restoration
+        return None
 
     def get_clients(self, state: ClusterState) -> list[ClientEntry]:
         """Return the clients of `state` after the reported revocations."""

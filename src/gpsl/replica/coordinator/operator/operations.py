@@ -2,7 +2,7 @@
 
 import contextlib
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 
 from gpsl.errors import GpslError
 from gpsl.ledger import commands
@@ -266,12 +266,18 @@ def _changes_only_length(run: RunState, continuation: commands.ContinueRun) -> b
     return has_same_factor and continuation.update_settings(run.settings) != run.settings
 
 
-def exclude_revoked_clients(proposer: Proposer, run_leader: RunLeader | None) -> None:
-    """A revocation has no departure yet if the run had finished, or if a failover lost that entry."""
+def exclude_revoked_clients(
+    proposer: Proposer, run_leader: RunLeader | None, newly_revoked_clients: Collection[int] = ()
+) -> None:
+    """A revocation has no departure yet if the run had finished, or if a failover lost that entry.
+
+    The run may await `newly_revoked_clients` although they have never reported to it.
+    """
     state = proposer.proposed
     if (run := state.run) is None or run.is_finished:
         return
-    clients = [c for c in sorted({*run.max_sample_counts, *run.departures}) if not state.clients[c].serials]
+    candidates = {*run.max_sample_counts, *run.departures, *newly_revoked_clients}
+    clients = [c for c in sorted(candidates) if not state.clients[c].serials]
     if clients := [c for c in clients if not is_excluded_by_operator(run.departures.get(c))]:
         _exclude_clients(clients, "revoked", "", proposer, run_leader)
 

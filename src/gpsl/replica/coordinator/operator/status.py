@@ -127,6 +127,22 @@ def build_leader_status(state: ClusterState, leader: RunLeader, has_validation: 
     )
 
 
+def describe_expired_clients(state: ClusterState, leader: RunLeader, wall_time: float) -> dict[str, str]:
+    """Cover the clients without a session all of whose certificates have expired, unless they are dropped."""
+    problems = {}
+    for client, entry in enumerate(state.clients):
+        departure = leader.run.departures.get(client)
+        if client in leader.sessions or (departure and departure.is_exclusion):
+            continue
+        if entry.serials and all(serial in entry.expiries for serial in entry.serials):
+            expiry = max(entry.expiries[serial] for serial in entry.serials)
+            if expiry.timestamp() < wall_time:
+                problems[entry.name] = (
+                    f"its certificate expired on {expiry:%Y-%m-%d}; `gpsl clients renew` issues a new bundle"
+                )
+    return problems
+
+
 def _build_prefetch_status(leader: RunLeader, names: list[str]) -> api.PrefetchStatus | None:
     meter, store, copy = leader.lead_meter, leader.prefetcher.store, leader.prefetcher.copier.status
     if meter.lead_steps is None:
@@ -173,6 +189,8 @@ def list_clients(
             row.protocol_version = profile.protocol_version
         if activity := activities.get(client):
             row.waited_s, row.uploaded_bytes, row.downloaded_bytes = msgspec.structs.astuple(activity)
+        if state.suspended_run and (departure := state.suspended_run.departures.get(client)):
+            row.is_dropped_from_suspended_run = departure.is_exclusion
         if not entry.serials:
             row.state = "revoked"
         elif state.run and client in state.run.departures:
@@ -262,7 +280,7 @@ def describe_command(
         case commands.ReopenRun():
             yield f"an operator returns to run {command.run_id.hex()}"
         case commands.DeleteRun():
-            yield f"an operator deletes run {command.run_id.hex()}"
+            yield f"run {command.run_id.hex()} is deleted"
         case commands.ContinueRun():
             yield (
                 f"the run continues with epochs = {command.epochs} and {command.learning_rate_factor:g} "

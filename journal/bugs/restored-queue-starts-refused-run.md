@@ -1,0 +1,15 @@
+# A restored queue started a run that the clients refused
+
+Case: `restored_queue_starts_run_that_clients_refuse`. Found by an independent test of the operator's tools.
+
+**Symptom.** A queued run that had run since the backup started again with its id, and held the queue for ever.
+
+**Cause.** The queue ignored the chain heads with which the clients connect.
+
+**Fix.** The leader deletes a queued run of which a client has a commit, and logs why.
+
+**Rejected.** A new id for the same entry would repeat its sample order, which the clients refuse too.
+
+**Cost.** The operator queues that run again. If none of its clients has connected when its turn comes, it still starts, and needs `gpsl run stop`.
+
+**Test.** `test_restored_queue_omits_a_run_of_which_a_client_has_commits`.
