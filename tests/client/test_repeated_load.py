@@ -1,11 +1,11 @@
 """A repeated load for corrected labels keeps a Task's own table aligned, and survives a removed row."""
 
-import sys
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
-from types import ModuleType
 
 import pytest
-from torch.utils.data import Subset
+import torch
+from torch.utils.data import Subset, random_split
 
 from gpsl.data import labels_file
 from gpsl.protocol import client_messages as wire
@@ -36,7 +36,7 @@ def test_task_that_reads_the_table_itself_gets_matching_rows(tmp_path, monkeypat
         tmp_path, [[name, 1 - first, second] for name, first, second in rows[not has_other_rows :]]
     )
     labels_file.allow_label_updates()
-    assert labels_file.count_corrections(source.labels_files) == 0
+    assert labels_file.count_corrections(source.labels_files) == 1
     assert len(dataset := repeat_load()) == dataset.own_row_count
 
 
@@ -57,6 +57,7 @@ def test_rejected_correction_leaves_the_task_with_its_former_split(tmp_path, mon
     def load_dataset(_):
         dataset = load_images(tmp_path, "labels.csv")
         order = dataset.labels[:, 0].argsort(stable=True).tolist()
+        worker._engine.task.validation = Subset(load_images(tmp_path, "labels.csv"), order[:4])
         validation_rows.append(order[:4])
         return Subset(dataset, order[4:])
 
@@ -65,7 +66,30 @@ def test_rejected_correction_leaves_the_task_with_its_former_split(tmp_path, mon
     open_epoch(worker := start_worker(tmp_path, load_dataset=load_dataset), 0)
     replace_labels(tmp_path, [[name, 1 - first, second] for name, first, second in rows])
     worker._epochs.update_labels()
-    assert validation_rows[0] == validation_rows[-1] != validation_rows[-2]
+    validation = worker._engine.task.validation
+    assert validation.indices == validation_rows[0] != validation_rows[-1]
+
+
+@pytest.mark.parametrize("reads_own_file", [False, True])
+def test_stored_validation_split_keeps_its_samples_and_takes_corrections(
+    tmp_path, monkeypatch, reads_own_file
+):
+    def load_dataset(_):
+        dataset = load_images(tmp_path, "labels.csv")
+        training, validation = random_split(dataset, [0.5, 0.5], torch.Generator().manual_seed(0))
+        dataset = load_images(tmp_path, "labels.csv") if reads_own_file else dataset
+        worker._engine.task.validation = Subset(dataset, validation.indices)
+        return training
+
+    monkeypatch.setattr(labels_file, "MIN_UPDATE_INTERVAL_S", 0.0)
+    rows = write_clinic(tmp_path, 12, 6, seed=0)
+    replace_labels(tmp_path, [[name, 1, 1] for name, *_ in rows[1:]])
+    open_epoch(worker := start_worker(tmp_path, load_dataset=load_dataset), 0)
+    expected_inputs = [image.tolist() for image, _ in worker._engine.task.validation]
+    replace_labels(tmp_path, [[name, 0, 1] for name, *_ in rows])
+    worker._epochs.update_labels()
+    samples = [(image.tolist(), labels.tolist()) for image, labels in worker._engine.task.validation]
+    assert samples == [(image, [0, 1]) for image in expected_inputs]
 
 
 def test_version_of_a_sample_changes_with_its_label(tmp_path):
@@ -76,9 +100,7 @@ def test_version_of_a_sample_changes_with_its_label(tmp_path):
 
 
 @pytest.mark.parametrize("is_wrapped", [False, True])
-def test_task_that_wraps_the_images_gets_corrections_only_for_the_same_rows(
-    tmp_path, monkeypatch, is_wrapped
-):
+def test_task_that_wraps_the_images_gets_corrections_beside_an_added_row(tmp_path, monkeypatch, is_wrapped):
     def load_dataset(_):
         dataset = load_images(tmp_path, "labels.csv")
         return (type("Pairs", (Subset,), {}) if is_wrapped else Subset)(dataset, range(len(dataset)))
@@ -88,22 +110,10 @@ def test_task_that_wraps_the_images_gets_corrections_only_for_the_same_rows(
     source, _ = open_source(tmp_path, monkeypatch, load_dataset)
     replace_labels(tmp_path, [[name, 1 - first, second] for name, first, second in rows])
     labels_file.allow_label_updates()
-    assert labels_file.count_corrections(source.labels_files) == (not is_wrapped)
+    assert labels_file.count_corrections(source.labels_files) == 1
 
 
-@pytest.mark.parametrize(
-    "reader",
-    [
-        "thread",
-        "polars",
-        pytest.param(
-            "extension",
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="its read raises no audit event"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("reader", ["thread", "process"])
 def test_table_that_a_thread_or_native_code_reads_keeps_matching_rows(tmp_path, monkeypatch, reader):
     def load_dataset(_):
         dataset = load_images(tmp_path, "labels.csv")
@@ -111,7 +121,7 @@ def test_table_that_a_thread_or_native_code_reads_keeps_matching_rows(tmp_path, 
             with ThreadPoolExecutor(1) as executor:
                 executor.submit((tmp_path / "labels.csv").read_bytes).result()
         else:
-            monkeypatch.setitem(sys.modules, reader, ModuleType(reader))
+            subprocess.run(["cat", tmp_path / "labels.csv"], check=True, capture_output=True)
         return dataset
 
     rows = write_clinic(tmp_path, 12, 6, seed=0)
@@ -144,7 +154,6 @@ def test_filter_by_label_drops_the_excluded_sample_and_corrects_the_others(tmp_p
     assert (labels.count(0), labels.count(None)) == (11, 1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="gpsl cannot keep the Task's own table aligned")
 def test_task_that_reads_a_table_itself_gets_corrections_within_the_epoch(tmp_path, monkeypatch):
     def load_dataset(_):
         (tmp_path / "labels.csv").read_bytes()

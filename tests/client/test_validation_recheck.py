@@ -5,6 +5,7 @@ import errno
 import pytest
 import torch
 from msgspec.structs import replace
+from torch.utils.data import Subset
 
 from gpsl.client.prefetch import recheck
 from gpsl.data import labels_file
@@ -13,6 +14,7 @@ from gpsl.protocol import client_messages as wire
 from tests.cli.image_task import load_images, replace_labels, write_clinic
 from tests.client.test_recheck import list_changed_ranges, remove_time_limit  # noqa: F401
 from tests.client.test_row_uploads import SAMPLE_COUNT, ChangingSamples
+from tests.client.test_sample_identity import open_epoch
 from tests.client.test_worker import (
     WEIGHTS,
     finish_job,
@@ -75,6 +77,34 @@ def test_corrected_label_withdraws_the_upload_of_a_task_that_maps_labels(tmp_pat
     replace_labels(tmp_path, [[name, 1 - first, second] for name, first, second in rows])
     assert list_changed_ranges(worker, allocation) == [(0, 5)]
     assert list_changed_ranges(worker, upload_validation_rows(worker, 100)) == []
+
+
+@pytest.mark.parametrize("is_stored", [False, True])
+def test_corrected_label_withdraws_the_upload_of_a_wrapper_that_reads_a_file(
+    tmp_path, monkeypatch, is_stored
+):
+    def load_dataset(_):
+        (tmp_path / "validation.csv").read_bytes()
+        dataset = load_images(tmp_path, "labels.csv")
+        worker._engine.task.validation = type("Wrapper", (Subset,), {})(dataset, range(6))
+        return Subset(dataset, range(6, 12))
+
+    def load_validation_dataset(client):
+        if not is_stored:
+            load_dataset(client)
+        return worker._engine.task.validation
+
+    monkeypatch.setattr(labels_file, "MIN_UPDATE_INTERVAL_S", 0.0)
+    rows = write_clinic(tmp_path, 12, 6, seed=0)
+    worker = start_worker(
+        tmp_path, load_dataset=load_dataset, load_validation_dataset=load_validation_dataset
+    )
+    open_epoch(worker, 0)
+    allocation = upload_validation_rows(worker, 100)
+    replace_labels(tmp_path, [[name, 1 - first, second] for name, first, second in rows])
+    assert list_changed_ranges(worker, allocation) == [(0, 5)]
+    assert list_changed_ranges(worker, upload_validation_rows(worker, 100)) == []
+    assert worker._validation._validation_loader.dataset[0][1][0] == 1 - rows[0][1]
 
 
 def test_renewed_key_withdraws_no_validation_rows(tmp_path):

@@ -148,8 +148,6 @@ def test_correction_passes_through_the_task_and_loses_no_sample(
     allocation = commit_allocation(worker)
     rows = [[name, -1, other] for name, _, other in label_rows]
     replace_labels(tmp_path, rows + write_images(tmp_path, "added", 5, seed=1)[:added_count])
-    if added_count and isinstance(worker._epochs.data_by_epoch[0].dataset, WrapperWithoutIds):
-        expected_label = 1  # The wrapper may pair the rows with other files, so the epoch keeps its labels.
     reply = finish_job(worker.run_forward(create_work(allocation, range(allocation.sample_count))))
     assert np.frombuffer(reply.labels, np.float32)[::2].tolist() == [expected_label] * allocation.sample_count
 
@@ -231,7 +229,5 @@ def test_client_serves_its_epoch_after_all_labels_have_changed(worker, tmp_path,
     worker.check_allocation(allocation)
     worker.take_inventory(wire.InventoryRequest(2, 1, allocation, [10, 11]))
     actual = finish_job(worker.run_forward(create_work(allocation, range(2, 12), window=1)))
-    expected = np.frombuffer(previous.labels, np.float32)[4:]
-    if not (removed_count and isinstance(worker._epochs.data_by_epoch[0].dataset, WrapperWithoutIds)):
-        expected = 1 - expected
+    expected = 1 - np.frombuffer(previous.labels, np.float32)[4:]
     assert np.array_equal(np.frombuffer(actual.labels, np.float32), expected)

@@ -75,14 +75,15 @@ def test_update_is_repeated_after_an_io_error(tmp_path, rows):
     assert list_labels(dataset) == [None, 0, 0, 0]
 
 
-def test_repeated_load_has_the_first_rows_with_their_current_labels(tmp_path, rows):
+def test_correction_is_counted_and_changes_no_loaded_label(tmp_path, rows):
     with labels_file.track_labels_files() as files:
         first = ImageDataset(tmp_path, CLASSES)
     first.labels.sub_(1)
     replace_labels(tmp_path, [["added.png", 1, 1], [rows[1][0], 1, 0], *rows[2:]])
     assert list_labels(first) == [None, -1, -1, -1] and labels_file.count_corrections(files) == 1
-    with labels_file.track_labels_files(files):
-        assert list_labels(ImageDataset(tmp_path, CLASSES)) == [None, 1, 0, 0]
+    assert ImageDataset(tmp_path, CLASSES).labels[:, 0].tolist() == [1, 1, 0, 0]
+    replace_labels(tmp_path, [rows[0], [rows[1][0], 1, 0], *rows[2:]])
+    assert list_labels(first) == [-1] * 4 and labels_file.count_corrections(files) == 2
 
 
 @pytest.mark.parametrize(("csv_prefix", "id_prefix"), [("export/", ""), ("", "./")])
@@ -111,6 +112,17 @@ def test_removal_in_place_waits_for_an_invisible_writer(tmp_path, rows, removed_
     assert (list_labels(dataset)[removed_index] is None) == is_removed
     rewrite_labels(tmp_path, rows, 3)
     assert list_labels(dataset) == [0] * 4
+
+
+@pytest.mark.parametrize("restores_row", [False, True])
+def test_append_restarts_the_wait_only_if_it_restores_a_row(tmp_path, rows, monkeypatch, restores_row):
+    dataset = ImageDataset(tmp_path, CLASSES)
+    rewrite_labels(tmp_path, rows[2:], 3)
+    assert list_labels(dataset) == [0] * 4
+    monkeypatch.setattr(labels_file, "time", mock.Mock(monotonic=lambda: time.monotonic() + 29))
+    monkeypatch.setattr(labels_file, "_updates_allowed_at", 0.0)
+    rewrite_labels(tmp_path, [*rows[2:], rows[1] if restores_row else ["added.png", 1, 1]], 3)
+    assert list_labels(dataset) == ([0] * 4 if restores_row else [None, None, 0, 0])
 
 
 def test_file_of_this_process_is_read_at_once(tmp_path, rows, monkeypatch):

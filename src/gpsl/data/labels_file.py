@@ -1,31 +1,29 @@
 """Reads a labels file only when it is complete, and tracks its later changes.
 
 Rules:
-- A dataset's labels never change, because only the Task knows how it maps or filters them. A correction
-  increases `correction_count`, and the client then repeats the Task's load within `track_labels_files`.
-- A repeated load gets the rows of the first one with their current labels, so it splits them as before.
-- That is unsafe if the load has read a table or a sample itself, or if the file has other rows and the Task
-  wraps the dataset. Such a load gets no corrections, and a repetition reads the present file.
-  The reads of any thread count. Those of native code are invisible, so the import of such a reader counts.
+- Every load gets the present file, so it agrees with whatever else the Task reads.
+- Only the Task knows how it maps or filters labels. So a corrected or restored row only increases
+  `correction_count`, and the client then repeats the Task's load.
 - A row is removed only if a complete file lacks it. Its image is then unreadable in every dataset.
 - A missing or invalid file changes nothing. Neither does one that this process has written, because a Task
   may write several tables to one path.
 - A row is removed only at the first use after `allow_label_updates`, so consecutive loads are repeatable.
 """
 
+import bisect
 import contextlib
 import contextvars
 import functools
-import itertools
+import hashlib
 import logging
 import math
-import os
-import sys
 import time
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
+import numpy as np
 import torch
+from numpy.typing import NDArray
 
 from gpsl.data.file_writes import MIN_OPEN_FILE_AGE_S, FileVersion, get_write_monitor, read_version
 from gpsl.data.labels import LabelTable
@@ -37,16 +35,14 @@ logger = logging.getLogger(__name__)
 MIN_TRUNCATED_FILE_AGE_S = 300.0
 """A file that was rewritten in place, and lacks its last row, is probably an unfinished export."""
 MIN_UPDATE_INTERVAL_S = 1.0
+MAX_SHARED_TABLE_COUNT = 4
 
 _updates_allowed_at = -math.inf
-_TRACKED_FILES: contextvars.ContextVar[tuple[Sequence["LabelsFile"], list["LabelsFile"]] | None] = (
-    contextvars.ContextVar("tracked_labels_files", default=None)
+_TRACKED_FILES: contextvars.ContextVar[list["LabelsFile"] | None] = contextvars.ContextVar(
+    "tracked_labels_files", default=None
 )
-_IS_OWN_READ = contextvars.ContextVar("is_own_read", default=False)
-_running_loads: tuple[set[str], ...] = ()
-"""The tables that any thread has opened during each running load."""
-_NATIVE_READERS = ("polars", "duckdb", "datatable", "pyarrow.csv", "pyarrow.parquet", "pyarrow.dataset")
-_TABLE_SUFFIXES = (".csv", ".tsv", ".txt", ".json", ".xlsx", ".parquet", ".npy", ".npz", ".pkl", ".pt")
+_last_updates: dict[str, tuple[LabelTable, FileVersion | None]] = {}
+"""By `LabelsFile.key`, so that the open epochs share one read of a changed file."""
 
 
 def allow_label_updates() -> None:
@@ -57,34 +53,14 @@ def allow_label_updates() -> None:
 
 
 @contextlib.contextmanager
-def track_labels_files(former_files: Sequence["LabelsFile"] = ()) -> Iterator[list["LabelsFile"]]:
-    """Yield the files that the block opens. It gets the rows of `former_files`, an earlier block's result."""
-    global _running_loads
+def track_labels_files() -> Iterator[list["LabelsFile"]]:
+    """Yield the files that the block opens."""
     files: list[LabelsFile] = []
-    opened_tables: set[str] = set()
-    _observe_opened_tables()
-    token = _TRACKED_FILES.set((former_files, files))
-    _running_loads += (opened_tables,)
+    token = _TRACKED_FILES.set(files)
     try:
         yield files
     finally:
         _TRACKED_FILES.reset(token)
-        _running_loads = tuple(tables for tables in _running_loads if tables is not opened_tables)
-        has_native_reader = any(name in sys.modules for name in _NATIVE_READERS)
-        for file in files:
-            file.has_task_table |= bool(opened_tables) or has_native_reader
-
-
-@functools.cache
-def _observe_opened_tables() -> None:
-    def handle_event(event: str, arguments: tuple[object, ...]) -> None:
-        if event == "open" and _running_loads and not _IS_OWN_READ.get():
-            path = os.fsdecode(arguments[0]) if isinstance(arguments[0], str | bytes | os.PathLike) else ""
-            if path.lower().endswith(_TABLE_SUFFIXES):
-                for tables in _running_loads:
-                    tables.add(path)
-
-    sys.addaudithook(handle_event)
 
 
 def count_corrections(files: Sequence["LabelsFile"]) -> int:
@@ -93,17 +69,15 @@ def count_corrections(files: Sequence["LabelsFile"]) -> int:
     return sum(file.correction_count for file in files)
 
 
+def hash_tables(files: Sequence["LabelsFile"]) -> bytes:
+    """Return a digest of the rows that a load has got from `files`."""
+    return b"".join(file.table_digest for file in files)
+
+
 def open_labels_file(path: Path, read_table: "functools.partial[LabelTable]") -> "LabelsFile":
-    former_files, files = _TRACKED_FILES.get() or ((), [])
-    token = _IS_OWN_READ.set(True)
-    try:
-        table, version = get_write_monitor(path).wait_for_read(read_table)
-    finally:
-        _IS_OWN_READ.reset(token)
-    file = former_files[len(files)] if len(files) < len(former_files) else None
-    if not (file and file.repeat_read(read_table, table, version)):
-        file = LabelsFile(path, read_table, table, version)
-    files.append(file)
+    file = LabelsFile(path, read_table, *get_write_monitor(path).wait_for_read(read_table))
+    if (files := _TRACKED_FILES.get()) is not None:
+        files.append(file)
     return file
 
 
@@ -116,45 +90,43 @@ class LabelsFile:
         version: FileVersion | None,
     ) -> None:
         self._path, self._read_table, self._table = path, read_table, table
+        self.key = repr(read_table.args)
+        """Equal for the same file and the same columns."""
         self.correction_count = 0
-        """The number of later tables that have corrected a label."""
-        self._accepted_labels, self._takes_corrections = table.labels, True
-        self.has_task_table = False
-        """Whether the load has also opened a table itself, such as this file, or has read a sample."""
-        self.needs_same_rows = False
-        """Whether the Task's own class supplies the samples, and may pair them with other files by row."""
+        """The number of later tables that have corrected a label or restored a row."""
+        self._current_labels = table.labels
         self._removed_paths: set[str] = set()
         self._removed_suffixes: set[str] = set()
         self._first_version = self._read_version = self._applied_version = version
         self._last_path = table.last_path
         self._pending_table: LabelTable | None = None
         self._pending_until = 0.0
+        self._pending_removals: set[str] = set()
         self._updated_at = _updates_allowed_at
         self._write_count = TASK_MODULES.get_write_count(path)
         self._last_error = ""
 
+    @functools.cached_property
+    def table_digest(self) -> bytes:
+        table = self._table
+        return hashlib.sha256(
+            ascii((table.paths, table.patients)).encode() + table.labels.numpy().tobytes()
+        ).digest()
+
     def copy_table(self) -> LabelTable:
-        """Return the first table's rows with their current labels. The Task may modify the result."""
+        """Return the first table. The Task may modify the result."""
         return self._table._replace(paths=list(self._table.paths), labels=self._table.labels.clone())
 
-    def list_corrected_paths(self) -> set[str]:
-        """Return the paths whose labels differ from those of the last accepted load."""
-        is_corrected = (self._table.labels != self._accepted_labels).any(1)
-        return set(itertools.compress(self._table.paths, is_corrected.tolist()))
-
-    def end_correction(self, is_accepted: bool) -> None:
-        """After a rejected load, every repetition gets the labels of the last accepted one."""
-        if is_accepted:
-            self._accepted_labels = self._table.labels
-        else:
-            self._table, self._takes_corrections = self._table._replace(labels=self._accepted_labels), False
+    def get_labels(self, path: str) -> bytes | None:
+        """Return the labels of `path` in the first table, or None if that lacks it."""
+        row = bisect.bisect_left(self._table.paths, path)
+        return self._label_array[row].tobytes() if self._table.paths[row : row + 1] == [path] else None
 
     def has_new_version(self) -> bool:
         return self._is_replaced(self._first_version)
 
     def is_removed(self, path: str) -> bool:
         """The Task may have added leading directories to `path`, or removed some."""
-        self.has_task_table |= bool(_running_loads)
         self.update_table()
         if not self._removed_paths or path in self._path_set:
             return path in self._removed_paths
@@ -164,19 +136,6 @@ class LabelsFile:
         kept_paths = self._path_set - self._removed_paths
         return kept_paths.isdisjoint(suffixes) and not any(kept.endswith(f"/{path}") for kept in kept_paths)
 
-    def repeat_read(
-        self, read_table: "functools.partial[LabelTable]", table: LabelTable, version: FileVersion | None
-    ) -> bool:
-        """Take `table` as an update, unless it has other arguments or this process has written it."""
-        if repr(read_table.args) != repr(self._read_table.args) or self._is_rewritten_by_task():
-            return False
-        if self._would_shift_rows(table):
-            return False
-        if version != self._read_version:
-            self._set_pending_table(table, version)
-        self._apply_pending_table()
-        return True
-
     def update_table(self) -> None:
         if self._updated_at == _updates_allowed_at:
             return
@@ -184,7 +143,7 @@ class LabelsFile:
         if self._is_replaced(self._read_version):
             self._pending_table, version = None, read_version(self._path)
             try:
-                if result := get_write_monitor(self._path).try_read(self._read_table):
+                if result := self._try_read_table(version):
                     self._set_pending_table(*result)
             except ConfigurationError as error:
                 if not isinstance(error.__cause__, OSError):
@@ -198,11 +157,19 @@ class LabelsFile:
     def _path_set(self) -> set[str]:
         return set(self._table.paths)
 
-    def _would_shift_rows(self, table: LabelTable) -> bool:
-        has_other_rows = table.paths != self._table.paths
-        if self.has_task_table:
-            return has_other_rows or not torch.equal(table.labels, self._table.labels)
-        return self.needs_same_rows and has_other_rows
+    @functools.cached_property
+    def _label_array(self) -> NDArray[np.int8]:
+        return self._table.labels.numpy()
+
+    def _try_read_table(self, version: FileVersion | None) -> tuple[LabelTable, FileVersion | None] | None:
+        result = _last_updates.pop(self.key, None)
+        if not result or result[1] != version:
+            result = get_write_monitor(self._path).try_read(self._read_table)
+        if result:
+            _last_updates[self.key] = result
+            for key in list(_last_updates)[:-MAX_SHARED_TABLE_COUNT]:
+                del _last_updates[key]
+        return result
 
     def _is_rewritten_by_task(self) -> bool:
         return TASK_MODULES.get_write_count(self._path) != self._write_count
@@ -211,27 +178,33 @@ class LabelsFile:
         return read_version(self._path) not in (None, version) and not self._is_rewritten_by_task()
 
     def _set_pending_table(self, table: LabelTable, version: FileVersion | None) -> None:
-        """A removal waits if the file was rewritten in place, because the writer may be invisible."""
-        self._pending_table, self._read_version, self._pending_until = table, version, 0.0
-        paths, applied = set(table.paths), self._applied_version
+        """A removal waits if the file was rewritten in place, because the writer may be invisible.
+
+        An append that restores no row does not restart the wait.
+        """
+        former, applied, paths = self._read_version, self._applied_version, set(table.paths)
         is_in_place = version and applied and version.inode == applied.inode
-        if is_in_place and not self._path_set - self._removed_paths <= paths:
+        removals = self._path_set - self._removed_paths - paths if is_in_place else set()
+        has_grown = version and former and version.byte_count > former.byte_count
+        if not removals:
+            self._pending_until = 0.0
+        elif not (has_grown and removals == self._pending_removals):
             min_age_s = MIN_OPEN_FILE_AGE_S if self._last_path in paths else MIN_TRUNCATED_FILE_AGE_S
             self._pending_until = time.monotonic() + min_age_s - get_write_monitor(self._path).measure_age_s()
+        self._pending_table, self._read_version, self._pending_removals = table, version, removals
 
     def _apply_pending_table(self) -> None:
         table = self._pending_table
         if not table or time.monotonic() < self._pending_until:
             return
         self._pending_table, self._applied_version = None, self._read_version
-        self._last_path = table.last_path
+        self._last_path, self._pending_removals = table.last_path, set()
         row_by_path = {path: row for row, path in enumerate(table.paths)}
         rows = torch.tensor([row_by_path.get(path, -1) for path in self._table.paths], dtype=torch.int64)
-        is_listed, labels = rows >= 0, self._table.labels.clone()
-        if self._takes_corrections and not self._would_shift_rows(table):
-            labels[is_listed] = table.labels[rows[is_listed]]
+        is_listed, labels = rows >= 0, self._current_labels.clone()
+        labels[is_listed] = table.labels[rows[is_listed]]
         removed_paths = self._path_set - row_by_path.keys()
-        corrected_count = int((labels != self._table.labels).any(1).sum())
+        corrected_count = int((labels != self._current_labels).any(1).sum())
         if corrected_count or removed_paths != self._removed_paths:
             logger.info(
                 "%s has changed: %d rows have other labels, and %d are removed",
@@ -239,9 +212,9 @@ class LabelsFile:
                 corrected_count,
                 len(removed_paths),
             )
-        self._table, self._removed_paths = self._table._replace(labels=labels), removed_paths
+        self.correction_count += bool(corrected_count or self._removed_paths - removed_paths)
+        self._current_labels, self._removed_paths = labels, removed_paths
         self._removed_suffixes = {suffix for path in removed_paths for suffix in _list_suffixes(path)}
-        self.correction_count += bool(corrected_count)
 
 
 def _list_suffixes(path: str) -> list[str]:

@@ -8,7 +8,7 @@ import time
 from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 
-from torch.utils.data import ConcatDataset, Dataset, Subset
+from torch.utils.data import Dataset
 
 from gpsl.client.datasets.load_scopes import LoadScopes
 from gpsl.client.datasets.row_fingerprints import RowFingerprints
@@ -38,6 +38,8 @@ class DatasetSource:
     scopes: LoadScopes = dataclasses.field(default_factory=LoadScopes)
     labels_files: list[LabelsFile] = dataclasses.field(default_factory=list)
     """Those that the last `load_dataset` call has opened."""
+    stored_attributes: dict[str, Any] = dataclasses.field(default_factory=dict)
+    """The attributes of the Task that the last `load_dataset` call has assigned."""
     _is_validation_random: bool = False
     """Whether `load_validation_dataset` itself has drawn random numbers."""
     _deterministic_epoch: int | None = None
@@ -91,8 +93,6 @@ class DatasetSource:
         if seed_epoch and is_random and validation is not None and self._is_validation_changed(validation):
             self.is_split_random = True
             dataset, _ = self.call_load_dataset(epoch, 0)
-        for file in self.labels_files:
-            file.needs_same_rows = not _has_only_library_classes(dataset)
         return dataset
 
     def has_random_order(self, epoch: int) -> bool:
@@ -113,12 +113,17 @@ class DatasetSource:
 
     def bind_load(self, epoch: int) -> Callable[[], Dataset[Any]]:
         """Return a function that repeats the calls that have just opened `epoch`."""
-        return functools.partial(self._repeat_load, epoch, self._get_seed_epoch(epoch), self.labels_files)
+        return functools.partial(self._repeat_load, epoch, self._get_seed_epoch(epoch))
 
-    def _repeat_load(self, epoch: int, seed_epoch: int, former_files: Sequence[LabelsFile]) -> Dataset[Any]:
-        dataset, _ = self.call_load_dataset(epoch, seed_epoch, former_files)
+    def _repeat_load(self, epoch: int, seed_epoch: int) -> Dataset[Any]:
+        dataset, _ = self.call_load_dataset(epoch, seed_epoch)
         self._try_load_validation_dataset()
         return dataset
+
+    def restore_attributes(self, former_attributes: dict[str, Any]) -> None:
+        """Undo the assignments of the last load, such as that of another split's validation side."""
+        names = self.stored_attributes.keys() & former_attributes.keys()
+        vars(self.engine.task).update({name: former_attributes[name] for name in names})
 
     def restore_task_datasets(self) -> None:
         """Call `load_dataset` if the Task lacks what that stores for this client's validation."""
@@ -136,9 +141,7 @@ class DatasetSource:
             self._is_validation_random |= self._encode_states() != initial_states
             self.is_split_random |= self._is_validation_random
 
-    def call_load_dataset(
-        self, epoch: int, seed_epoch: int, former_files: Sequence[LabelsFile] = ()
-    ) -> tuple[Dataset[Any], bool]:
+    def call_load_dataset(self, epoch: int, seed_epoch: int) -> tuple[Dataset[Any], bool]:
         """Return the dataset, and whether loading it drew random numbers."""
         task, initial_states = self.engine.task, self._seed_construction(seed_epoch)
         attributes = dict(vars(task))
@@ -147,12 +150,15 @@ class DatasetSource:
         with (
             self.report_duration(),
             select_split_rules(self.has_former_split, self.has_indexed_parts, self.context.data_dir),
-            track_labels_files(former_files) as self.labels_files,
+            track_labels_files() as self.labels_files,
             self.engine.forbid_weight_changes("load_dataset"),
             self.engine.server_values.forbid_changes("load_dataset"),
         ):
             dataset = task.load_dataset(dataclasses.replace(self.context, epoch=epoch))
         self._last_epoch = epoch
+        self.stored_attributes = {
+            name: value for name, value in vars(task).items() if attributes.get(name) is not value
+        }
         if any(attributes.get(name, value) is not value for name, value in vars(task).items()):
             self.engine.loaded_clients.clear()
         self.engine.loaded_clients.add(self.client_index)
@@ -223,11 +229,3 @@ class DatasetSource:
 
     def _encode_states(self) -> bytes:
         return encode_generator_states() + self.engine.task_generators.encode_states()
-
-
-def _has_only_library_classes(dataset: Any) -> bool:
-    if type(dataset) is Subset:
-        return _has_only_library_classes(dataset.dataset)
-    if type(dataset) is ConcatDataset:
-        return all(map(_has_only_library_classes, dataset.datasets))
-    return type(dataset).__module__.startswith("gpsl.data.")

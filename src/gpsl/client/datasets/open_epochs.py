@@ -7,6 +7,7 @@ variable or a file. The client does not search for such changes. Instead:
 - With ids, the rows then come from the new dataset, whose ids are current.
 - Without ids, they come from the first dataset, because the data may have grown. A repeated call must give
   the same order, and the `UseLog` refuses a row that has moved.
+- If the call has read other labels files than the former one, a `DatasetMatcher` decides instead.
 """
 
 import contextlib
@@ -29,8 +30,8 @@ from gpsl.client.datasets.dataset_layers import (
     copy_wrappers,
     has_numbered_file_names,
     has_row_numbers_as_ids,
-    iterate_base_rows,
 )
+from gpsl.client.datasets.dataset_matching import DatasetMatcher
 from gpsl.client.datasets.dataset_parts import DatasetParts, find_dataset_parts
 from gpsl.client.datasets.dataset_source import DatasetSource
 from gpsl.client.datasets.id_proofs import has_other_ids
@@ -55,7 +56,7 @@ from gpsl.client.passes.pass_cache import ChunkKey
 from gpsl.client.state_file import StateFile
 from gpsl.client.validation.split_listing import SplitListing
 from gpsl.client.validation.split_store import SplitStore
-from gpsl.data.labels_file import LabelsFile, allow_label_updates, count_corrections
+from gpsl.data.labels_file import LabelsFile, allow_label_updates, count_corrections, hash_tables
 from gpsl.data.pixel_digests import ImageSize
 from gpsl.errors import DataError, DatasetLoadError, TaskError
 from gpsl.ledger.commands import Allocation
@@ -90,7 +91,13 @@ class EpochData:
     needs_load: bool = False
     """Whether the last repetition of the load has failed."""
     labels_files: list[LabelsFile] = dataclasses.field(default_factory=list)
-    """Those that the first load has opened. `repeat_load` gets their rows, with the current labels."""
+    """Those that the first load has opened."""
+    table_digest: bytes = b""
+    """`hash_tables` of the last load that was compared with `dataset`, or that has returned it."""
+    is_load_rejected: bool = False
+    """Whether that load lacked samples of `dataset`."""
+    stored_attributes: dict[str, Any] = dataclasses.field(default_factory=dict)
+    """`DatasetSource.stored_attributes` of the load that has returned `dataset`."""
     correction_count: int = 0
     """`count_corrections(labels_files)` at the last load for corrected labels."""
     correction_retry_at: float = 0.0
@@ -194,36 +201,63 @@ class OpenEpochs:
             is_corrected = count_corrections(data.labels_files) != data.correction_count
             if is_corrected and (started_at := time.monotonic()) >= data.correction_retry_at:
                 try:
-                    self._load_corrected_labels(data)
+                    self._repeat_load(data, has_corrections=True)
+                    data.correction_count = sum(file.correction_count for file in data.labels_files)
                 except (DataError, TaskError, SampleListChangedError, OSError) as error:
                     logger.warning("cannot load the corrected labels of epoch %d: %s", data.epoch, error)
                     data.correction_retry_at = _compute_reload_time(started_at)
 
-    def _load_corrected_labels(self, data: EpochData) -> None:
-        """Keep the former dataset if the new one lacks an uncorrected sample, as after a split by label."""
-        candidate = copy.copy(data)
-        self.source.set_last_loaded(data.epoch)
+    def _repeat_load(self, data: EpochData, has_corrections: bool = False) -> None:
+        data.needs_load = True
+        self.source.set_last_loaded(data.epoch)  # An adopted epoch calls another instance of the Task.
         with _convert_load_errors():
-            self._set_dataset(candidate, data.repeat_load())
-        is_accepted = _has_all_samples(candidate, data) or _omits_only_corrected_samples(candidate, data)
-        for file in data.labels_files:
-            file.end_correction(is_accepted)
-        if is_accepted:
-            candidate.record_fingerprints()
-            candidate.content_probes, candidate.call_count = b"", self.source.call_count
-            candidate.needs_load, candidate.found_samples = False, None
-            if data.allocation:
+            dataset = data.repeat_load()
+        files, has_ids = self.source.labels_files, data.current_list.ids is not None
+        digest = hash_tables(files) if files and data.labels_files else data.table_digest
+        needs_comparison = digest != data.table_digest or (has_corrections and data.is_load_rejected)
+        if needs_comparison and (has_ids or has_corrections):
+            data.is_load_rejected = not self._try_replace_dataset(data, dataset)
+            data.table_digest = digest
+        elif has_ids and not data.is_load_rejected:
+            with _convert_load_errors():
+                self._set_dataset(data, dataset)
+        if digest != data.table_digest or data.is_load_rejected:
+            self.source.restore_attributes(data.stored_attributes)
+        data.record_fingerprints()
+        data.content_probes = b""
+        if data.allocation:
+            self._apply_allocation(data, data.allocation)
+        data.needs_load, data.found_samples, data.call_count = False, None, self.source.call_count
+
+    def _try_replace_dataset(self, data: EpochData, dataset: Dataset[Any]) -> bool:
+        """If `dataset` lacks a sample of `data`, copy only its labels, and return False."""
+        candidate = copy.copy(data)
+        with _convert_load_errors():
+            self._set_dataset(candidate, dataset)
+        matcher = DatasetMatcher(data.loader, candidate.loader, data.labels_files)
+        if data.current_list.ids is not None:
+            is_accepted = matcher.has_all_ids(data.current_list, candidate.current_list)
+        elif is_accepted := (aligned := matcher.align_dataset()) is not None:
+            candidate.current_list, candidate.needs_use_log = data.current_list, data.needs_use_log
+            if aligned is not None and aligned is not candidate.loader.dataset:
+                candidate.loader = SampleLoader(aligned, self.source.engine)
+                candidate.loader.on_load = self.source.on_load
+        if is_accepted and data.allocation:
+            candidate.content_probes = b""
+            try:
                 self._apply_allocation(candidate, data.allocation)
+            except SampleListChangedError:
+                is_accepted = False
+        if is_accepted:
             vars(data).update(vars(candidate))
         else:
             logger.warning(
-                "load_dataset selects other samples from the corrected labels, so epoch %d keeps its labels",
+                "load_dataset selects other samples from the changed labels file, so epoch %d keeps its "
+                "dataset, and takes only the new `labels` of its ImageDataset",
                 data.epoch,
             )
-            self.select_epoch(
-                data, repeats_load=True
-            )  # The Task may have stored the other side of its split.
-        data.correction_count = sum(file.correction_count for file in data.labels_files)
+            matcher.copy_labels(data.stored_attributes, candidate.stored_attributes)
+        return is_accepted
 
     def set_training_epoch(self, epoch: int) -> None:
         """Delete the use logs that no request can need. A client may upload far ahead of `epoch`."""
@@ -241,6 +275,7 @@ class OpenEpochs:
             dataset = self.splits.load_training_dataset(epoch)
             data = EpochData(epoch, self.source.bind_load(epoch), labels_files=self.source.labels_files)
             self._set_dataset(data, dataset)
+        data.table_digest = hash_tables(data.labels_files)
         if data.current_list.ids is not None:
             data.record_fingerprints()
         data.reload_at = _compute_reload_time(started_at)
@@ -264,23 +299,13 @@ class OpenEpochs:
         self.data_by_epoch = kept | {epoch: data}
         return data
 
-    def select_epoch(self, data: EpochData, repeats_load: bool = False) -> EpochData:
+    def select_epoch(self, data: EpochData) -> EpochData:
         """Return `data`, whose rows may be read until the next call of a dataset method."""
-        is_current = self.source.is_last_loaded(data.epoch) and not (repeats_load or data.needs_load)
+        is_current = self.source.is_last_loaded(data.epoch) and not data.needs_load
         if is_current and data.call_count == self.source.call_count:
             return data
         if not is_current or self._has_changed(data):
-            data.needs_load = True
-            self.source.set_last_loaded(data.epoch)  # An adopted epoch calls another instance of the Task.
-            with _convert_load_errors():
-                dataset = data.repeat_load()
-                if data.current_list.ids is not None:
-                    self._set_dataset(data, dataset)
-            data.record_fingerprints()
-            data.content_probes = b""
-            if data.allocation:
-                self._apply_allocation(data, data.allocation)
-            data.needs_load, data.found_samples = False, None
+            self._repeat_load(data)
         data.call_count = self.source.call_count
         return data
 
@@ -377,9 +402,9 @@ class OpenEpochs:
         return samples
 
     def _is_kept(self, data: EpochData, loaded_epoch: int) -> bool:
-        """Without ids, another load may not reproduce the list of an epoch that has not closed."""
-        is_open = data.epoch >= self._training_epoch
-        return abs(data.epoch - loaded_epoch) == 1 or (is_open and data.current_list.ids is None)
+        """Without ids, or with a labels file, another load may not reproduce the list of an open epoch."""
+        may_differ = data.current_list.ids is None or bool(data.labels_files)
+        return abs(data.epoch - loaded_epoch) == 1 or (may_differ and data.epoch >= self._training_epoch)
 
     def _set_dataset(self, data: EpochData, dataset: Dataset[Any]) -> None:
         loader = SampleLoader(dataset, self.source.engine)
@@ -389,6 +414,7 @@ class OpenEpochs:
             samples = SampleList.from_dataset(loader.row_count, ids, self.salt)
             data.needs_use_log, data.parts = needs_use_log(dataset, ids), find_dataset_parts(dataset, ids)
         data.dataset, data.loader, data.current_list = dataset, loader, samples
+        data.stored_attributes = self.source.stored_attributes if data.labels_files else {}
 
     def _has_changed(self, data: EpochData) -> bool:
         """Return whether `load_validation_dataset` or another simulated client has changed `data`."""
@@ -457,30 +483,6 @@ class OpenEpochs:
 def _compute_reload_time(started_at: float) -> float:
     now = time.monotonic()
     return now + max(MIN_RELOAD_INTERVAL_S, RELOAD_INTERVAL_FACTOR * (now - started_at))
-
-
-def _has_all_samples(candidate: EpochData, data: EpochData) -> bool:
-    """Without ids, the samples of `data` must also be in the same rows of `candidate`."""
-    if data.current_list.ids is not None:
-        return set(data.current_list.ids) <= set(candidate.current_list.ids or ())
-    if candidate.loader.row_count != data.loader.row_count:
-        return False
-    former = data.initial_fingerprints or compute_signature(data.loader).fingerprints
-    return not list_changed_inputs(former, compute_fingerprints(candidate.loader, list(former)))
-
-
-def _omits_only_corrected_samples(candidate: EpochData, data: EpochData) -> bool:
-    """Return whether a filter has excluded them. A redrawn split would also add other samples."""
-    ids, candidate_ids = data.current_list.ids, set(candidate.current_list.ids or ())
-    if ids is None or not candidate_ids or not candidate_ids <= set(ids):
-        return False
-    rows = data.current_list.get_rows(np.flatnonzero([name not in candidate_ids for name in ids]))
-    for base, base_rows in iterate_base_rows(data.loader.dataset, rows):
-        if len(base_rows):
-            file = base.get_labels_file() if hasattr(type(base), "get_labels_file") else None
-            if not (file and {base.sample_ids[i] for i in base_rows} <= file.list_corrected_paths()):
-                return False
-    return True
 
 
 @contextlib.contextmanager

@@ -143,6 +143,7 @@ class ValidationPass:
         for base in iterate_base_datasets(dataset):  # `load_dataset` may have created it.
             if hasattr(type(base), "get_labels_file") and (file := base.get_labels_file()):
                 files.append(file)
+        files = files or self._source.labels_files  # A wrapper may hide those of a stored split.
         self._labels_files, self._correction_count = files, sum(file.correction_count for file in files)
         self._fingerprints, self._ids = compute_signature(loader).fingerprints, self._list_ids(loader)
         if self._salt is not None:

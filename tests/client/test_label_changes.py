@@ -1,0 +1,251 @@
+"""Random edits of `labels.csv` give each sample of each kind of dataset its own, current target."""
+
+import gzip
+import os
+import random
+
+import numpy as np
+import pytest
+import torch
+from PIL import Image
+from torch.utils.data import ConcatDataset, Dataset, Subset, random_split
+
+from gpsl.client.prefetch import recheck
+from gpsl.data import ImageDataset, labels_file
+from gpsl.protocol import client_messages as wire
+from gpsl.protocol.stored_rows import RowsInvalidated
+from tests.cli.image_task import CLASSES, IMAGE_SIZE, load_images, replace_labels, write_images
+from tests.client.test_recheck import list_changed_ranges
+from tests.client.test_row_uploads import upload_ranks
+from tests.client.test_sample_identity import open_epoch, request_rows
+from tests.client.test_worker import start_worker
+
+SEED_COUNT = int(os.environ.get("GPSL_LABEL_SEEDS", "2"))
+UNKNOWN = -1
+
+
+class Clinic:
+    """The first target of a sample is its label. The second is its image's number, or 0 for a plain one."""
+
+    def __init__(self, directory, seed):
+        self.directory, self.random = directory, random.Random(seed)
+        self.spare_names = [name for name, *_ in write_images(directory, "image", 64, seed)]
+        self.random.shuffle(self.spare_names)
+        self.labels = {self.spare_names.pop(): index % 2 for index in range(48)}
+        self.label_history = {}
+        self.write_tables()
+
+    def write_tables(self):
+        replace_labels(self.directory, [[name, label, 0] for name, label in self.labels.items()])
+        numbers = " ".join(str(get_number(name)) for name in sorted(self.labels))
+        (self.directory / "numbers.gz").write_bytes(gzip.compress(numbers.encode()))
+        for name, label in self.labels.items():
+            self.label_history.setdefault(name, set()).add(label)
+
+    def edit_randomly(self, has_unknown_labels):
+        for _ in range(self.random.choice([0, 1, 2])):
+            self.labels[self.spare_names.pop()] = self.random.randrange(2)
+        for name in self.random.sample(sorted(self.labels), self.random.choice([0, 0, 1])):
+            del self.labels[name]
+            (self.directory / name).unlink()
+        for name in self.random.sample(sorted(self.labels), self.random.choice([0, 2, 12])):
+            is_unknown = has_unknown_labels and self.random.random() < 0.1
+            self.labels[name] = UNKNOWN if is_unknown else int(self.labels[name] != 1)
+        self.write_tables()
+
+
+class Wrapper(Dataset):
+    """Has no ids. With `copies_labels`, it reads no label of `images` after its construction."""
+
+    def __init__(self, images, copies_labels=False):
+        self.images, self.targets = images, images.labels.float() if copies_labels else None
+
+    def __len__(self):
+        return len(self.images)
+
+    def __getitem__(self, index):
+        image, labels = self.images[index]
+        return image, labels if self.targets is None else self.targets[index]
+
+
+class NumberedImages(ImageDataset):
+    def __getitem__(self, index):
+        image, labels = super().__getitem__(index)
+        return image, torch.tensor([labels[0], self.numbers[index]])
+
+
+def get_number(name):
+    return int(name[6:9]) + 1
+
+
+def read_numbers(directory):
+    return list(map(int, gzip.decompress((directory / "numbers.gz").read_bytes()).split()))
+
+
+def split_randomly(dataset):
+    return random_split(dataset, [0.8, 0.2], torch.Generator().manual_seed(0))[0]
+
+
+def select_known_labels(images):
+    return Subset(images, (images.labels[:, 0] != UNKNOWN).nonzero()[:, 0].tolist())
+
+
+def add_numbers(images):
+    images.labels[:, 1] = torch.tensor(read_numbers(images.directory))
+    return images
+
+
+def create_subclass(images):
+    dataset = NumberedImages(images.directory, CLASSES, image_size=IMAGE_SIZE)
+    dataset.numbers = read_numbers(images.directory)
+    return dataset
+
+
+def read_headers(images):
+    for name in images.sample_ids:
+        Image.open(images.directory / name).close()
+    return images
+
+
+def split_by_label(images):
+    return Subset(images, images.labels[:, 0].argsort(stable=True)[4:-4].tolist())
+
+
+def concatenate_halves(images):
+    rows = [[row for row, name in enumerate(images.sample_ids) if get_number(name) % 2 == n] for n in (0, 1)]
+    return ConcatDataset([Subset(images, part) for part in rows])
+
+
+DATASET_KINDS = {
+    "plain": lambda images: images,
+    "own_table": add_numbers,
+    "headers": read_headers,
+    "parts": concatenate_halves,
+    "subclass": create_subclass,
+    "split": split_randomly,
+    "split_of_subclass": lambda images: split_randomly(create_subclass(images)),
+    "split_by_label": split_by_label,
+    "wrapper": Wrapper,
+    "wrapper_with_own_table": lambda images: Wrapper(add_numbers(images), copies_labels=True),
+    "wrapper_of_split": lambda images: Wrapper(split_randomly(images)),
+    "filter": select_known_labels,
+    "filter_and_split": lambda images: split_randomly(select_known_labels(images)),
+    "filter_in_wrapper": lambda images: Wrapper(select_known_labels(images)),
+}
+
+
+@pytest.fixture(autouse=True)
+def remove_time_limits(monkeypatch):
+    monkeypatch.setattr(recheck, "TIME_FRACTION", 1e6)
+    monkeypatch.setattr(labels_file, "MIN_UPDATE_INTERVAL_S", 0.0)
+
+
+def compute_activations(worker, allocation, position):
+    """Return the activations and the targets, or None for a drop."""
+    reply = request_rows(worker, allocation, [position])
+    if isinstance(reply, wire.UnreadableSamples):
+        return None
+    return bytes(reply.activations), np.frombuffer(reply.labels, np.float32).tolist()
+
+
+def list_names(worker, allocation, directory):
+    """Return the image of each position, which its pixels identify."""
+    images = load_images(directory, "labels.csv")
+    name_by_order = {get_pixel_order(images[row][0]): name for row, name in enumerate(images.sample_ids)}
+    data = worker._epochs.select_epoch(worker._epochs.open_allocation(allocation))
+    rows = data.committed_list.get_rows(data.order).tolist()
+    return [name_by_order[get_pixel_order(data.loader.dataset[row][0])] for row in rows]
+
+
+def get_pixel_order(image):
+    return tuple(image.flatten().argsort(stable=True).tolist())
+
+
+def upload_targets(worker, allocation, ranks):
+    """Return the targets of each of `ranks`, or None for a drop."""
+    (part,) = upload_ranks(worker, allocation, ranks)
+    targets = np.frombuffer(part.labels, np.float32).reshape(-1, 2).tolist()
+    if len(targets) < len(ranks):
+        for row in sorted(part.unreadable_rows):
+            targets.insert(row, None)
+    return {rank: None if row in part.unreadable_rows else targets[row] for row, rank in enumerate(ranks)}
+
+
+def check_targets(clinic, kind, name, targets):
+    label = clinic.labels.get(name)
+    if label is None:
+        assert targets is None
+    elif label == UNKNOWN:  # The filter drops it, or it keeps a former label.
+        assert targets is None or targets[0] in clinic.label_history[name] - {UNKNOWN}
+    else:
+        has_number = "own_table" in kind or "subclass" in kind
+        assert targets == [label, get_number(name) * has_number]
+
+
+@pytest.mark.parametrize("seed", range(SEED_COUNT))
+@pytest.mark.parametrize("kind", DATASET_KINDS)
+def test_requested_samples_have_their_current_targets(tmp_path, kind, seed):
+    clinic = Clinic(tmp_path, 1000 * seed + 500 + len(kind))
+    worker = start_worker(
+        tmp_path, load_dataset=lambda _: DATASET_KINDS[kind](load_images(tmp_path, "labels.csv"))
+    )
+    allocation = open_epoch(worker, 0)
+    names = list_names(worker, allocation, tmp_path)
+    expected_activations = [compute_activations(worker, allocation, i)[0] for i in range(len(names))]
+    for _ in range(3):
+        clinic.edit_randomly(has_unknown_labels="filter" in kind)
+        for position, name in enumerate(names):
+            activations, targets = compute_activations(worker, allocation, position) or (None, None)
+            assert activations in (None, expected_activations[position])
+            check_targets(clinic, kind, name, targets)
+
+
+@pytest.mark.parametrize("seed", range(SEED_COUNT))
+@pytest.mark.parametrize("kind", DATASET_KINDS)
+def test_stored_rows_of_all_open_epochs_have_their_current_targets(tmp_path, kind, seed):
+    clinic = Clinic(tmp_path, 1000 * seed + len(kind))
+    worker = start_worker(
+        tmp_path, epochs=4, load_dataset=lambda _: DATASET_KINDS[kind](load_images(tmp_path, "labels.csv"))
+    )
+    epochs, allocation = [], None
+    for epoch in range(3):
+        allocation = open_epoch(worker, epoch, allocation)
+        names = list_names(worker, allocation, tmp_path)
+        epochs.append((allocation, names, upload_targets(worker, allocation, range(len(names)))))
+    for _ in range(3):
+        clinic.edit_randomly(has_unknown_labels="filter" in kind)
+        for allocation, names, stored_targets in epochs:
+            for start, stop in list_changed_ranges(worker, allocation):
+                worker.handle_invalidation(RowsInvalidated(allocation.epoch, [(start, stop)]))
+                stored_targets |= upload_targets(worker, allocation, range(start, stop))
+            for rank, name in enumerate(names):
+                check_targets(clinic, kind, name, stored_targets[rank])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the former split is not saved")
+def test_restart_after_an_added_row_keeps_the_samples_of_a_random_split(tmp_path):
+    def load_dataset(_):
+        return split_randomly(load_images(tmp_path, "labels.csv"))
+
+    clinic = Clinic(tmp_path, 0)
+    allocation = open_epoch(start_worker(tmp_path, load_dataset=load_dataset), 0)
+    clinic.labels[clinic.spare_names.pop()] = 0
+    clinic.write_tables()
+    worker = start_worker(tmp_path, load_dataset=load_dataset)
+    assert all(compute_activations(worker, allocation, i) for i in range(allocation.sample_count))
+
+
+@pytest.mark.parametrize(
+    "epoch",
+    [pytest.param(0, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")), 1],
+)
+def test_correction_reaches_the_copied_labels_of_a_redrawn_split(tmp_path, epoch):
+    def load_dataset(_):
+        return split_randomly(Wrapper(load_images(tmp_path, "labels.csv"), copies_labels=True))
+
+    clinic = Clinic(tmp_path, 0)
+    allocation = open_epoch(worker := start_worker(tmp_path, epochs=2, load_dataset=load_dataset), 0)
+    clinic.labels = dict.fromkeys([*clinic.labels, clinic.spare_names.pop()], 1)
+    clinic.write_tables()
+    allocation = open_epoch(worker, 1, allocation) if epoch else allocation
+    assert all(compute_activations(worker, allocation, i)[1][0] == 1 for i in range(allocation.sample_count))
