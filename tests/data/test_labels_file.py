@@ -118,7 +118,8 @@ def test_removal_in_place_waits_for_an_invisible_writer(tmp_path, rows, removed_
 def test_append_restarts_the_wait_only_if_it_restores_a_row(tmp_path, rows, monkeypatch, restores_row):
     dataset = ImageDataset(tmp_path, CLASSES)
     rewrite_labels(tmp_path, rows[2:], 3)
-    assert list_labels(dataset) == [0] * 4
+    dataset.get_labels_file().observe_rewrite()
+    assert not dataset.get_labels_file().is_removed(rows[0][0])
     monkeypatch.setattr(labels_file, "time", mock.Mock(monotonic=lambda: time.monotonic() + 29))
     monkeypatch.setattr(labels_file, "_updates_allowed_at", 0.0)
     rewrite_labels(tmp_path, [*rows[2:], rows[1] if restores_row else ["added.png", 1, 1]], 3)

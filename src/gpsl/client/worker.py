@@ -157,6 +157,9 @@ class ClientWorker:
         if previous._run_directory == self._run_directory and has_same_code:
             self._epochs.adopt_epochs(previous._epochs)
 
+    def observe_labels_files(self) -> None:
+        self._epochs.observe_labels_files()
+
     def take_inventory(self, request: wire.InventoryRequest) -> wire.Inventory:
         self._epochs.update_labels()
         with self._source.scopes.open_scope(request.epoch, "inventory"):

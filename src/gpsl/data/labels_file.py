@@ -140,6 +140,16 @@ class LabelsFile:
         if self._updated_at == _updates_allowed_at:
             return
         self._updated_at = _updates_allowed_at
+        self._read_new_version()
+        self._apply_pending_table()
+
+    def observe_rewrite(self) -> None:
+        """Start the wait for a file that was changed in place, before later appends hide that time."""
+        current, former = read_version(self._path), self._read_version
+        if current and former and current.inode == former.inode:
+            self._read_new_version()
+
+    def _read_new_version(self) -> None:
         if self._is_replaced(self._read_version):
             self._pending_table, version = None, read_version(self._path)
             try:
@@ -151,7 +161,6 @@ class LabelsFile:
                 if str(error) != self._last_error:
                     logger.warning("the epoch keeps its previous labels: %s", error)
                 self._last_error = str(error)
-        self._apply_pending_table()
 
     @functools.cached_property
     def _path_set(self) -> set[str]:

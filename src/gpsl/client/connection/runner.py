@@ -462,6 +462,8 @@ class ClientRunner:
             link.connection.send(wire.Heartbeat())
             self.protocol.report_download_progress(replica, link.connection.received_bytes)
         self.protocol.handle_heartbeat_timer()
+        if self._worker:  # A paused run sends no request for minutes.
+            self._worker.observe_labels_files()
 
 
 def _check_task_code(announcement: wire.Announcement) -> None:

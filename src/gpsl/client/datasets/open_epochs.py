@@ -191,6 +191,12 @@ class OpenEpochs:
         """Make the next request load the dataset, and list its samples, again."""
         self.data_by_epoch.pop(epoch, None)
 
+    def observe_labels_files(self) -> None:
+        """This changes no dataset, so it may interrupt a request."""
+        for data in self.data_by_epoch.values():
+            for file in data.labels_files:
+                file.observe_rewrite()
+
     def update_labels(self) -> None:
         """Apply the changes of labels files. Call it between requests, since each needs repeatable loads."""
         allow_label_updates()
