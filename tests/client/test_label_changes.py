@@ -222,6 +222,23 @@ def test_stored_rows_of_all_open_epochs_have_their_current_targets(tmp_path, kin
                 check_targets(clinic, kind, name, stored_targets[rank])
 
 
+@pytest.mark.parametrize("is_task_attribute", [False, True])
+def test_table_outside_the_dataset_gives_no_sample_another_target(tmp_path, is_task_attribute):
+    def load_dataset(_):
+        state["numbers"] = read_numbers(tmp_path)
+        dataset_type = type("Images", (NumberedImages,), {"numbers": property(lambda _: state["numbers"])})
+        return split_randomly(dataset_type(tmp_path, CLASSES, image_size=IMAGE_SIZE))
+
+    clinic, worker = Clinic(tmp_path, 0), start_worker(tmp_path, load_dataset=load_dataset)
+    state = vars(worker._engine.task) if is_task_attribute else {}
+    names = list_names(worker, allocation := open_epoch(worker, 0), tmp_path)
+    clinic.labels = dict.fromkeys([*clinic.labels, min(clinic.spare_names)], 1)
+    clinic.write_tables()
+    replies = {name: compute_activations(worker, allocation, i) for i, name in enumerate(names)}
+    assert all(reply[1] == [1, get_number(name)] for name, reply in replies.items() if reply)
+    assert sum(map(bool, replies.values())) >= (len(names) if is_task_attribute else len(names) // 2)
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the former split is not saved")
 def test_restart_after_an_added_row_keeps_the_samples_of_a_random_split(tmp_path):
     def load_dataset(_):

@@ -45,6 +45,7 @@ from gpsl.client.datasets.sample_list import (
 from gpsl.client.datasets.sample_loader import MIN_ROWS_FOR_OUTAGE, SampleLoader
 from gpsl.client.datasets.sample_order import LoadedDataset, SampleOrders
 from gpsl.client.datasets.sample_search import (
+    HASH_BYTES,
     compute_fingerprints,
     compute_signature,
     has_other_samples,
@@ -254,16 +255,24 @@ class OpenEpochs:
                 self._apply_allocation(candidate, data.allocation)
             except SampleListChangedError:
                 is_accepted = False
-        if is_accepted:
+        if is_accepted or self._has_overwritten_targets(data):
+            self.source.restore_attributes(candidate.stored_attributes)
             vars(data).update(vars(candidate))
-        else:
-            logger.warning(
-                "load_dataset selects other samples from the changed labels file, so epoch %d keeps its "
-                "dataset, and takes only the new `labels` of its ImageDataset",
-                data.epoch,
-            )
-            matcher.copy_labels(data.stored_attributes, candidate.stored_attributes)
-        return is_accepted
+            return True
+        logger.warning(
+            "load_dataset selects other samples from the changed labels file, so epoch %d keeps its "
+            "dataset, and takes only the new `labels` of its ImageDataset",
+            data.epoch,
+        )
+        matcher.copy_labels(data.stored_attributes, candidate.stored_attributes)
+        return False
+
+    def _has_overwritten_targets(self, data: EpochData) -> bool:
+        """Restore the Task's attributes, and return whether the load has still changed a target."""
+        self.source.restore_attributes(data.stored_attributes)
+        former = data.initial_fingerprints
+        current = compute_fingerprints(data.loader, list(former))
+        return any(value[HASH_BYTES:] != former[row][HASH_BYTES:] for row, value in current.items())
 
     def set_training_epoch(self, epoch: int) -> None:
         """Delete the use logs that no request can need. A client may upload far ahead of `epoch`."""
