@@ -11,7 +11,7 @@ A missing or invalid file changes nothing. For a corrected label, the client [ca
 
 | Option | Result |
 | --- | --- |
-| Call `load_dataset` on the whole new file | Not built: it misses a wrapper without ids and a cached dataset, and a `random_split` of the changed file would lose other samples of the epoch. |
+| Call `load_dataset` on the whole new file | Alone, it misses a wrapper without ids and a cached dataset, and a `random_split` of the changed file would lose other samples of the epoch. It is used for corrections, [with a match by path](repeated-load-guesses-alignment.md). |
 | Look at the file in each `__getitem__` | Not built: a change between two loads of one chunk looks like an in-place augmentation, whose refusal is final. |
 
 **Failed attempt.** The first version followed every change that kept one of the rows. An existing test writes overlapping tables to one path, and lost 8 of 17 samples.

@@ -12,5 +12,7 @@ Case `corrected_label_bypasses_task_mapping`, found by an independent test of th
 
 **Test.** `test_correction_passes_through_the_task_and_loses_no_sample` in tests/client/test_waiting_samples.py.
 
+**Later.** The repeated load now [reads the present file](repeated-load-guesses-alignment.md), and a rejected one still supplies its labels.
+
 **A filter by label** (`filter_by_label_delays_corrections`). The result is now also taken if it adds no sample, and omits only samples whose labels were corrected. Those are dropped on record.
 A redrawn split adds samples, so it is still rejected. On real processes, 0 of 260 later targets were obsolete. Test: tests/client/test_repeated_load.py.

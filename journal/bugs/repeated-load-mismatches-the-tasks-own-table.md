@@ -15,4 +15,6 @@ Cases: `added_row_shifts_task_targets`, `removed_row_fails_repeated_load`. Found
 **Failed attempts.** A further independent test broke both fixes. A wrapper that pairs images with `sorted(glob(...))` opens no table (`added_row_shifts_masks`). And the repetition after a rejected load, or with the present file, installed another split, which dropped healthy samples (`corrected_label_drops_samples_of_stratified_split`, `removed_row_redraws_random_split`). So the mechanism is now narrower. A load that reads a table or a sample gets no corrections, and a Task's own dataset class gets them only for an unchanged set of rows. Those epochs keep their labels, as in 0.5.0. `removed_row_redraws_random_split` now drops only the removed row, but still validates too few samples, and is a known issue.
 
 **Threads and native code.** A review found that only the loading thread's reads counted. Now those of any thread do, and so does the import of polars, DuckDB, datatable or a reader of PyArrow, whose reads raise no audit event.
-Such Tasks get their corrections at the next epoch. Any other extension, or a child process, is still not noticed (`xfail`).
+It missed any other extension, and a child process.
+
+**Replaced.** All of these guesses, and the former rows that needed them, [are gone](repeated-load-guesses-alignment.md).
