@@ -35,6 +35,13 @@ def test_persistent_burst_explains_its_own_samples_only(corrupt):
         assert not bursts.contains_burst(report_burst({*corrupt, *outage}, outage[7]))
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a scattered burst identifies no sample")
+def test_scattered_outage_beside_a_lasting_scattered_burst_is_a_new_burst():
+    bursts, corrupt = _PersistentBursts(), range(0, 3000, 3)
+    bursts.add_burst(report_burst(corrupt, 0))
+    assert not bursts.contains_burst(report_burst({*corrupt, *range(1, 3000, 12)}, 1))
+
+
 def build_layout(activation_shape=(4, 8), label_dtype="float64"):
     return Layout(RowType("float32", activation_shape), RowType(label_dtype, ()), "float32")
 

@@ -2,6 +2,8 @@
 
 import json
 
+import pytest
+
 from gpsl.cli import clients, run_list
 from gpsl.ledger import commands
 from gpsl.protocol import client_messages as wire
@@ -105,3 +107,19 @@ def test_restored_queue_omits_a_run_of_which_a_client_has_commits(caplog):
         replica.commit_proposals()
     assert replica.state.run.run_id == b"new" and replica.state.cancelled_run_ids == [b"lost"]
     assert f"queued run {b'lost'.hex()} is deleted" in caplog.text
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the start checks the chain heads")
+def test_restored_run_ends_if_a_client_with_its_lost_commits_connects_after_its_start():
+    replica = Replica()
+    replica.start_run()
+    replica.finish_run()
+    replica.coordinator.leadership.end_run_leadership()
+    replica.commit_commands(commands.QueueRun(commands.StartRun(b"lost", RunSettings(), None, None)))
+    for replica.now in (0, 10, 20, 30):
+        if replica.now == 20:
+            report = ChainHeadReported("North", (ChainHead(b"lost", 3, bytes(32)),))
+            replica.coordinator.handle_gateway_events(0, [report])
+        replica.coordinator._run_queue.handle_tick()
+        replica.commit_proposals()
+    assert replica.state.run.run_id != b"lost" or replica.state.run.is_stopped
