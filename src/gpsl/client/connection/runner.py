@@ -253,6 +253,9 @@ class ClientRunner:
                 )
 
     def schedule_job(self, priority: Priority, job: Iterator[None]) -> None:
+        self._enqueue_job(priority, job)
+
+    def _enqueue_job(self, priority: Priority, job: Iterator[None]) -> None:
         if priority.is_upload and priority != VALIDATION_PRIORITY:  # Uploads may never leave the link idle.
             job = self._defer_upload(priority, job)
         self._resources.schedule_job(priority, self._run_until_stopped(job))
@@ -370,8 +373,8 @@ class ClientRunner:
 
     def _retry_deferred_jobs(self) -> None:
         jobs, self._deferred_jobs = self._deferred_jobs, []
-        for priority, job in jobs:
-            self.schedule_job(priority, job)
+        for priority, job in jobs:  # A subclass's `schedule_job` would wrap `job` again at each retry.
+            self._enqueue_job(priority, job)
 
     async def _keep_connected(self, replica: int) -> None:
         delay_s, last_errors = MIN_RETRY_DELAY_S, dict[tuple[str, int], str]()
