@@ -266,3 +266,18 @@ def test_correction_reaches_the_copied_labels_of_a_redrawn_split(tmp_path, epoch
     clinic.write_tables()
     allocation = open_epoch(worker, 1, allocation) if epoch else allocation
     assert all(compute_activations(worker, allocation, i)[1][0] == 1 for i in range(allocation.sample_count))
+
+
+@pytest.mark.parametrize("kind", ["wrapper_with_own_table", "wrapper_of_split"])
+def test_continued_epoch_without_ids_takes_corrections(tmp_path, kind):
+    def load_dataset(_):
+        return DATASET_KINDS[kind](load_images(tmp_path, "labels.csv"))
+
+    clinic, worker = Clinic(tmp_path, 0), start_worker(tmp_path, load_dataset=load_dataset)
+    names = list_names(worker, allocation := open_epoch(worker, 0), tmp_path)
+    successor = start_worker(tmp_path, epochs=2, load_dataset=load_dataset)
+    successor.adopt_datasets(worker)
+    clinic.labels = dict.fromkeys([*clinic.labels, clinic.spare_names.pop()], 1)
+    clinic.write_tables()
+    for position, name in enumerate(names):
+        check_targets(clinic, kind, name, compute_activations(successor, allocation, position)[1])

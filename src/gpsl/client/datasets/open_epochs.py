@@ -75,6 +75,8 @@ RELOAD_INTERVAL_FACTOR = 10
 @dataclasses.dataclass
 class EpochData:
     epoch: int
+    source: DatasetSource
+    """The one that `repeat_load` calls. That of an adopted epoch has another instance of the Task."""
     repeat_load: Callable[[], Dataset[Any]]
     dataset: Dataset[Any] = dataclasses.field(init=False)
     """The Task's object. `loader` reads a copy of its wrappers."""
@@ -219,7 +221,7 @@ class OpenEpochs:
         self.source.set_last_loaded(data.epoch)  # An adopted epoch calls another instance of the Task.
         with _convert_load_errors():
             dataset = data.repeat_load()
-        files, has_ids = self.source.labels_files, data.current_list.ids is not None
+        files, has_ids = data.source.labels_files, data.current_list.ids is not None
         digest = hash_tables(files) if files and data.labels_files else data.table_digest
         needs_comparison = digest != data.table_digest or (has_corrections and data.is_load_rejected)
         if needs_comparison and (has_ids or has_corrections):
@@ -229,7 +231,7 @@ class OpenEpochs:
             with _convert_load_errors():
                 self._set_dataset(data, dataset)
         if digest != data.table_digest or data.is_load_rejected:
-            self.source.restore_attributes(data.stored_attributes)
+            data.source.restore_attributes(data.stored_attributes)
         data.record_fingerprints()
         data.content_probes = b""
         if data.allocation:
@@ -256,7 +258,7 @@ class OpenEpochs:
             except SampleListChangedError:
                 is_accepted = False
         if is_accepted or self._has_overwritten_targets(data):
-            self.source.restore_attributes(candidate.stored_attributes)
+            data.source.restore_attributes(candidate.stored_attributes)
             vars(data).update(vars(candidate))
             return True
         logger.warning(
@@ -269,7 +271,7 @@ class OpenEpochs:
 
     def _has_overwritten_targets(self, data: EpochData) -> bool:
         """Restore the Task's attributes, and return whether the load has still changed a target."""
-        self.source.restore_attributes(data.stored_attributes)
+        data.source.restore_attributes(data.stored_attributes)
         former = data.initial_fingerprints
         current = compute_fingerprints(data.loader, list(former))
         return any(value[HASH_BYTES:] != former[row][HASH_BYTES:] for row, value in current.items())
@@ -288,7 +290,9 @@ class OpenEpochs:
         started_at = time.monotonic()
         with _convert_load_errors():
             dataset = self.splits.load_training_dataset(epoch)
-            data = EpochData(epoch, self.source.bind_load(epoch), labels_files=self.source.labels_files)
+            data = EpochData(
+                epoch, self.source, self.source.bind_load(epoch), labels_files=self.source.labels_files
+            )
             self._set_dataset(data, dataset)
         data.table_digest = hash_tables(data.labels_files)
         if data.current_list.ids is not None:
@@ -429,7 +433,7 @@ class OpenEpochs:
             samples = SampleList.from_dataset(loader.row_count, ids, self.salt)
             data.needs_use_log, data.parts = needs_use_log(dataset, ids), find_dataset_parts(dataset, ids)
         data.dataset, data.loader, data.current_list = dataset, loader, samples
-        data.stored_attributes = self.source.stored_attributes if data.labels_files else {}
+        data.stored_attributes = data.source.stored_attributes if data.labels_files else {}
 
     def _has_changed(self, data: EpochData) -> bool:
         """Return whether `load_validation_dataset` or another simulated client has changed `data`."""
