@@ -27,9 +27,11 @@ If a load has read other tables than the last one, `DatasetMatcher` compares its
 | Only copy `labels` from a new load | Not built: it misses a wrapper that has copied them. |
 | Read each sample from whichever dataset has it | Not built: the Task's attributes can belong to only one of them. |
 
+**Failed attempt.** The first version looked for the tables in the wrong `DatasetSource` after a continuation, and so ignored corrections in an adopted epoch.
+
 **Cost.** Up to 6 datasets in memory instead of 3, as without ids. They share one parse of a changed file. With 400,000 rows in a wrapper without ids, on one core of a shared machine, a load took 3 s, the match 5 s and the copy 3 s. A dataset with all ids needs neither.
 
-**Open.** After a redrawn split, labels that the Task has copied wait for a later load. A restart still redraws a `random_split` of a file with other rows. Both have an `xfail` test.
+**Open.** After a redrawn split, labels that the Task has copied wait for a later load. A restart, or a continuation with ids, still redraws a `random_split` of a file with other rows. Both have an `xfail` test.
 
 **Tests.** tests/client/test_label_changes.py edits the file at random under 14 kinds of dataset, with and without stored rows, and checks every target. `GPSL_LABEL_SEEDS` sets the number of seeds.
 Also tests/client/test_repeated_load.py and tests/client/test_validation_recheck.py.
