@@ -44,3 +44,14 @@ def test_second_missed_deadline_fails_the_evaluation_of_a_stopped_run(operation,
             replica.send_trainer_reply(TrainerHeartbeat(operation, 1, 0.1))
             coordinator.handle_tick()
     assert (replica.state.run.run_id == b"second") is is_released
+
+
+def test_stopped_run_keeps_a_slow_evaluation_while_no_run_is_queued():
+    replica = Replica(has_validation=True)
+    replica.start_run()
+    replica.finish_run()
+    replica.send_request(api.StopRun())
+    replica.commit_proposals()
+    replica.coordinator._run_queue.handle_tick("FinishEvaluation")
+    replica.commit_proposals()
+    assert replica.state.run.evaluation is None

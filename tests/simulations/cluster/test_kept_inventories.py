@@ -52,8 +52,8 @@ def test_pause_during_the_round_repeats_every_inventory(request_ids):
         clients[0].process.load_datasets(5, 2.0)
         faults._scheduler.schedule(3.0, faults._simulation.operator.submit_request, api.PauseRun())
 
-    run_with_triggers((match_last_window(), pause_run))
-    assert len(request_ids[1]) == 2
+    coverage = run_with_triggers((match_last_window(), pause_run)).coverage
+    assert len(request_ids[1]) == 2 and not coverage["entries: DepartClients"]
 
 
 def test_client_that_restarts_between_two_rounds_reports_its_new_data(request_ids):
@@ -70,3 +70,4 @@ def test_client_that_restarts_between_two_rounds_reports_its_new_data(request_id
 
     simulation = run_with_triggers((match_last_window(), delay_round))
     assert simulation.history.run.reference.step_count == 2 * sum(SAMPLE_COUNTS) // 16 + 1
+    assert simulation.coverage["entries: DepartClients"] == 1  # Only the announced one.

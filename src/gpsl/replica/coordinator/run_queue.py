@@ -69,7 +69,7 @@ class RunQueue:
         proposer = self._leadership.proposer
         if not (proposer and proposer.is_idle and (run := proposer.proposed.run) and run.is_stopped):
             return
-        if checkpoint := find_unevaluated_checkpoint(run):
+        if proposer.proposed.queued_runs and (checkpoint := find_unevaluated_checkpoint(run)):
             if self._leadership.run_leader:
                 self._leadership.run_leader.evaluation = None
             error = f"the run was stopped, and the trainer's operation {hung_operation} missed its deadline"
