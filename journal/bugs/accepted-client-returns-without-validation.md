@@ -19,3 +19,6 @@ Rejected: no return while the evaluation is open, which only moves the second ho
 The run's state now keeps the acceptance until an evaluation covers that client. Until then its failure counts as an empty validation set: it trains, and each result lists it as missing.
 Keeping it out of later epochs was rejected, because its training data is readable. The cost is one field in snapshot 8, and one more exception to the rule that such an evaluation covers all present clients.
 Test: `test_missing_validation_set_needs_one_acceptance`.
+
+**The final evaluation.** It ignored the acceptance, so its result was partial, and `export --best` chose an earlier step (`accepted_validation_failure_hides_best_checkpoint`, found by an independent test of that fix).
+The acceptance now applies to every evaluation. Test: `test_accepted_validation_failure_does_not_make_the_final_result_partial`. The simulation's checker allows such a client to be missing only if it has failed for that step.

@@ -8,7 +8,9 @@ Case `caching_subclass_validates_copies`, from a lead of an independent test of 
 
 **Fix.** A subclass that overrides `__getitem__` remembers the digest of each decode in the process. If a load reports fewer images than it has rows, those of its rows are reported again.
 
-**Rejected.** The same for wrappers: one that permutes its rows would report other images, and validation would skip healthy samples. `test_copies_are_skipped_behind_a_caching_wrapper` is an expected failure.
+An independent test found that a wrapper hid such a subclass (`wrapped_caching_subclass_validates_copies`). The rows now pass through a wrapper of one dataset of its own length, unless it holds a sequence of that many indices.
+
+**Limit.** A wrapper that permutes its rows without such a sequence reports other images, so validation can skip healthy samples. A caching wrapper of `ImageDataset` itself is an expected failure of `test_copies_are_skipped_behind_a_caching_wrapper`.
 
 **Test.** `test_copies_are_skipped_behind_a_caching_subclass`.
 

@@ -6,13 +6,11 @@ Cases `patient_directories_leak_without_warning` and `patient_directories_leak`,
 
 **Cause.** The value counted as a placeholder, and the warning required a remaining patient.
 
-**Fix.** One part alone does not distinguish a patient from an anonymizer's constant, so `split_dataset` decides: if at least 3 parts each have a single value of their own, those are patients.
-A value of over half of the parts, or a word such as `ANONYMOUS`, stays a placeholder, and is logged.
+**Fix.** The warning is logged, and names `groups` as the remedy. The leak itself is open, as the case `patient_directories_leak`: the files equal those of exports with an anonymizer's constant each.
 
-**Rejected.** The same rule for every `ConcatDataset`: sites with a constant in both their training and their validation directory would lose all validation images.
-
-**Limit.** One or two such parts are still divided, with the warning, and a third one moves their images.
+**Failed attempt.** `split_dataset` took the values for patients if at least 3 parts each had their own. An independent test added a third anonymized export, which moved all validation images to training without a warning (`exports_with_constant_patients_lose_validation`).
+Any other threshold moves samples at some growth too, so the rule was removed. `split_dataset` now also warns if its validation side is empty.
 
 **Test.** tests/data/test_patients.py.
 
-**Cost.** Three exports with a constant each count as three patients, as they do in one labels file. Each load checks the files of such parts once more.
+**Cost.** None.

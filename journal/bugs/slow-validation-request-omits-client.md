@@ -8,7 +8,7 @@ Cases `slow_validation_request` and `slow_validation_request_during_training`, f
 
 **Fix.** The client reports its chunks as it reports other loads, and an evaluation that awaits the client always counts those reports.
 
-**Limit.** One chunk must still end within the timeout. With early stopping, reports extend the departure timeout at most six times.
+**Limit.** One sample, or one `load_batch` call, must still end within the timeout. [Slow chunks](slow-chunk-times-out-client.md) report their samples, which also covers the automatic chunk size (`slow_validation_with_default_chunks_omits_client`, found by an independent test). With early stopping, reports extend the departure timeout at most six times.
 
 **Test.** `test_validation_request_reports_each_chunk_as_progress` and `test_load_report_of_an_awaited_client_is_progress`.
 

@@ -6,10 +6,9 @@ Case `small_batch_dependence`. Found by reviews of the journal and the manual.
 
 **Cause.** One tolerance, 1/16 of the distance between samples, covered bfloat16, GPUs and other batch sizes.
 
-**Fix.** A row that keeps its index and its batch size keeps nearly all its rounding. In float32 on a CPU, its tolerance is now 1/4096.
+**Fix.** None. The bug is open, as in 0.5.0.
 
-**Limit.** GPUs, bfloat16 and a dependence on the batch size keep 1/16, because a false alarm fails a large evaluation. The last is an expected failure of the test.
+**Failed attempt.** In float32 on a CPU, a row that kept its index and its batch size had a tolerance of 1/4096. An independent test ran a packed LSTM under the model's own autocast, before a float32 layer (`own_autocast_loses_sample_results`).
+Its rounding counted as a dependence, so the run had no per-sample results, and a large evaluation could fail. The outputs do not show the precision of the earlier layers, so the tolerance was removed.
 
-**Test.** `test_small_dependence_on_the_batch_is_no_rounding`, and `test_rounding_of_a_packed_lstm_needs_no_single_pass` against false alarms.
-
-**Cost.** Such outputs now need the single pass, and have no per-sample results. So may a packed or routed layer under the model's own autocast, if a float32 layer follows.
+**Test.** `test_small_dependence_on_the_batch_is_no_rounding` is an expected failure. `test_bfloat16_rounding_before_a_float32_layer_needs_no_single_pass` covers the false alarm.

@@ -16,3 +16,7 @@ Weights other than that run's export use the second set, and admit no new sample
 **Test.** `test_unknown_weights_skip_the_samples_of_all_lost_runs` and `test_unknown_weights_keep_the_samples_that_no_lost_run_has_trained`.
 
 **Cost.** Each run reads the earlier histories once. A summary has up to 256 more bytes, and each omitted sample costs its bucket. Not measured.
+
+**Two more forms,** found by an independent test of this fix. An epoch after the loss stored a history, which was then used without the second set (`epoch_after_state_loss_validates_trained_samples`). And only a run's first validation samples were compared (`grown_validation_before_state_loss_validates_trained_samples`).
+The second set now also restricts a stored history. If an earlier run has other training samples, each inventory with a new validation sample or group reads the earlier histories again.
+Tests: `test_epoch_after_a_state_loss_does_not_hide_the_earlier_runs` and `test_validation_samples_of_a_later_epoch_are_compared_with_the_earlier_runs`.

@@ -171,6 +171,29 @@ def test_unknown_weights_skip_the_samples_of_all_lost_runs(tmp_path, continues_r
     assert evaluate_weights(clinic, build_split(120)) == []
 
 
+@pytest.mark.parametrize("has_later_run", [False, True])
+def test_epoch_after_a_state_loss_does_not_hide_the_earlier_runs(tmp_path, has_later_run):
+    clinic = lose_two_runs(tmp_path)
+    assert clinic.run_epoch() == list(range(120, 140))
+    if has_later_run:
+        clinic.start_run()
+        assert clinic.run_epoch() == list(range(120, 140))
+    assert evaluate_weights(clinic, build_split(120), 1) == list(range(120, 140))
+    assert evaluate_weights(clinic, build_split(120)) == []
+
+
+def test_validation_samples_of_a_later_epoch_are_compared_with_the_earlier_runs(tmp_path):
+    clinic, untrained = Clinic(tmp_path), list(range(100, 400))
+    clinic.run_epoch(NumberedSamples(range(40), True), NumberedSamples(untrained, True))
+    clinic.start_run()
+    for moved in [], [38], [38, 39]:
+        split = NumberedSamples(range(38), True), NumberedSamples(moved + untrained, True)
+        assert clinic.run_epoch(*split) == moved + untrained
+    clinic.replace_host()
+    numbers = evaluate_weights(clinic, split)
+    assert min(numbers) >= 100 and len(numbers) >= 275
+
+
 @pytest.mark.parametrize("second_training", [range(50), range(10, 50), range(39)])
 def test_unknown_weights_keep_the_samples_that_no_lost_run_has_trained(tmp_path, second_training):
     clinic, untrained = Clinic(tmp_path), list(range(100, 400))

@@ -8,7 +8,6 @@ from gpsl import split_dataset
 from gpsl.client.datasets.dataset_layers import copy_wrappers
 from gpsl.client.datasets.sample_keys import list_group_keys
 from gpsl.client.validation.split_store import SPLIT_HISTORIES_DIRECTORY_NAME
-from gpsl.model.dataset_split import UNINDEXED_PART_COUNT
 from gpsl.model.split_rules import select_split_rules
 from gpsl.model.task import find_sample_ids
 from tests.client.split_clinic import Clinic
@@ -84,10 +83,7 @@ def test_image_keeps_its_side_through_new_parts_growth_and_another_mount(tmp_pat
 def test_parts_with_equal_ids_have_the_fraction_and_the_former_split():
     dataset = ConcatDataset([NumberedSamples(range(25), True)] * 20)
     with select_split_rules(is_former=True):
-        former = split_dataset(dataset, 0.1)[1].indices
-    expected = [
-        row for row in range(500) if (row if row >= 25 * UNINDEXED_PART_COUNT else row % 25) in former
-    ]
+        expected = split_dataset(dataset, 0.1)[1].indices
     assert split_dataset(dataset, 0.1)[1].indices == expected and 30 < len(expected) < 70
 
 
@@ -114,13 +110,38 @@ def test_growth_of_parts_with_shared_ids_moves_no_sample(tmp_path, has_images, p
         assert list_validation_samples(parts) == kept != set()
 
 
-@pytest.mark.parametrize(
-    "first_number",
-    [
-        1000,
-        pytest.param(0, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="indexed ids")),
-    ],
-)
+@pytest.mark.parametrize("part_count", [8, 200])
+@pytest.mark.parametrize("suffix", ["_512.png", "_1024.png", 32 * "x"])
+def test_small_parts_with_equal_ids_have_the_former_split(part_count, suffix):
+    part = NumberedSamples(range(2), True)
+    part.sample_ids = [f"frontal{suffix}", f"lateral{suffix}"]
+    dataset = ConcatDataset([part] * part_count)
+    with select_split_rules(is_former=True):
+        expected = split_dataset(dataset, 0.3)[1].indices
+    assert split_dataset(dataset, 0.3)[1].indices == expected != []
+
+
+def test_removal_of_the_first_samples_of_a_part_moves_no_other():
+    parts = [NumberedSamples(range(60), True) for _ in range(3)]
+    expected = list_validation_samples(parts)
+    for index in range(3):
+        reduced = [*parts[:index], NumberedSamples(range(59, 9, -1), True), *parts[index + 1 :]]
+        assert list_validation_samples(reduced) == {x for x in expected if x[1] in reduced[x[0]].sample_ids}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the part's keys get its index")
+def test_part_that_gains_the_lowest_id_of_an_earlier_one_moves_no_sample():
+    first, numbers = NumberedSamples(range(50), True), range(100, 150)
+    expected = list_validation_samples([first, NumberedSamples(numbers, True)])
+    assert expected <= list_validation_samples([first, NumberedSamples([*numbers, 0], True)])
+
+
+def test_empty_validation_side_is_logged(caplog):
+    assert not split_dataset(NumberedSamples(range(50), True), 0.1, groups=["p1"] * 50)[1].indices
+    assert "none of 50 samples" in caplog.text
+
+
+@pytest.mark.parametrize("first_number", [0, 1000, 10_000])
 def test_part_that_is_inserted_before_many_others_moves_no_sample(first_number):
     parts = [
         NumberedSamples(range(first_number + 40 * i, first_number + 40 * (i + 1)), True) for i in range(12)

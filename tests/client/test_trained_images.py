@@ -234,8 +234,44 @@ def test_copies_are_skipped_behind_a_caching_subclass(tmp_path, is_preloaded, im
         assert clinic.run_epoch(Subset(training, range(5, 25)), validation) == list(range(25, 40))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the cached samples no longer name their files")
-def test_copies_are_skipped_behind_a_caching_wrapper(tmp_path):
+class WrappedImages(Dataset):
+    def __init__(self, dataset, order=None):
+        self.dataset, self.order = dataset, order
+
+    def __len__(self):
+        return len(self.dataset)
+
+    def __getitem__(self, index):
+        return self.dataset[index if self.order is None else self.order[index]]
+
+
+@pytest.mark.parametrize("is_preloaded", [False, True])
+def test_copies_are_skipped_behind_a_wrapper_of_a_caching_subclass(tmp_path, is_preloaded):
+    images = CachedImages(tmp_path / "a", range(30), is_preloaded=is_preloaded)
+    training = WrappedImages(Subset(WrappedImages(images), range(5, 25)))
+    copies = CachedImages(tmp_path / "b", range(10, 40), "copy-{}.png", is_preloaded=is_preloaded)
+    clinic = Clinic(tmp_path)
+    for _ in range(2):
+        assert clinic.run_epoch(training, WrappedImages(copies)) == list(range(25, 40))
+
+
+@pytest.mark.parametrize("convert", [list, np.array, torch.tensor])
+def test_permuting_wrapper_of_a_caching_subclass_reports_no_other_image(tmp_path, convert):
+    images = CachedImages(tmp_path / "a", range(30), is_preloaded=True)
+    training = Subset(WrappedImages(images, convert(range(29, -1, -1))), range(15))
+    assert Clinic(tmp_path).run_epoch(training, NumberedImages(tmp_path / "b", range(15))) == list(range(15))
+
+
+UNKNOWN_FILES_XFAIL = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the cached samples no longer name their files"
+)
+
+
+@pytest.mark.parametrize("stores_samples", [True, pytest.param(False, marks=UNKNOWN_FILES_XFAIL)])
+def test_copies_are_skipped_behind_a_caching_wrapper(tmp_path, monkeypatch, stores_samples):
+    """`stores_samples` is False for `ImageDataset` itself."""
+    monkeypatch.setattr(NumberedImages, "stores_samples", stores_samples)
+
     class PreloadedSamples(Dataset):
         def __init__(self, dataset):
             self.dataset, self.samples = dataset, [dataset[index] for index in range(len(dataset))]

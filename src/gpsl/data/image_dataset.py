@@ -100,18 +100,6 @@ class ImageDataset(Dataset[tuple[torch.Tensor, torch.Tensor]]):
         patient_by_path = self._patients.patient_by_path if self._patients else {}
         return list(map(patient_by_path.get, self.sample_ids)) if patient_by_path else None
 
-    def find_sole_patient(self) -> str | None:
-        """Return the patient if all images that name one agree, even if it may be a placeholder."""
-        return self._patients.sole_patient if self._patients else None
-
-    def accept_sole_patient(self) -> None:
-        """Keep `find_sole_patient` in `sample_groups`, unless the Task has assigned other groups."""
-        if self._patients:
-            self._patients.accept_sole_patient()
-            groups = vars(self).get("sample_groups", ())
-            if groups is None or (isinstance(groups, list) and not any(groups)):
-                del self.sample_groups  # It was computed before this call.
-
     @property
     def stores_samples(self) -> bool:
         """Return whether the dataset may hold its samples.

@@ -80,27 +80,6 @@ class ImagePatients:
         return None if self.is_omitted or self._cells is None else _remove_majority(self._cells)
 
     @functools.cached_property
-    def sole_patient(self) -> str | None:
-        """Return the patient if all images that name one agree, and its text is not that of a placeholder."""
-        for rows in (slice(None, None, len(self._paths) // 8 + 1), slice(None)):  # A few usually disagree.
-            if len(patients := set(filter(None, self._read_patients(rows)))) > 1:
-                return None
-        patient = next(iter(patients), "")
-        return None if _PLACEHOLDER.fullmatch(_remove_punctuation(patient)) else patient
-
-    def accept_sole_patient(self) -> None:
-        """Keep `sole_patient`, which would otherwise be a placeholder from `MIN_PLACEHOLDER_IMAGES` on."""
-        self.patient_by_path = dict(zip(self._paths, self._read_patients(slice(None)), strict=True))
-
-    def _read_patients(self, rows: slice) -> Groups:
-        """Return the cell, or else the PatientID, of each of `rows`, including placeholders."""
-        paths = self._paths[rows]
-        cells = self._cells[rows] if self._cells else [None] * len(paths)
-        blank_paths = [path for path, cell in zip(paths, cells, strict=True) if cell is None]
-        dicom_values = iter(read_dicom_patients(self._directory, blank_paths))
-        return [next(dicom_values) if cell is None else cell for cell in cells]
-
-    @functools.cached_property
     def patient_by_path(self) -> dict[str, str | None]:
         """Return an empty dictionary if there is no patient column, and no DICOM file names a patient."""
         cells = _remove_placeholders(self._cells or [None] * len(self._paths))

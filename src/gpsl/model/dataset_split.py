@@ -1,11 +1,9 @@
 """A validation split that keeps each patient on one side, and stays the same when a client's data grows."""
 
-import functools
 import hashlib
+import heapq
 import logging
 import os
-import re
-from collections import Counter
 from collections.abc import Iterable, Sequence, Sized
 from pathlib import Path
 from typing import Any, TypeVar, cast
@@ -27,12 +25,8 @@ logger = logging.getLogger(__name__)
 
 SampleT = TypeVar("SampleT")
 
-UNINDEXED_PART_COUNT = 8
-"""In this many parts of a `ConcatDataset`, equal ids have one key, and so are on one side."""
-MIN_PATIENT_PARTS = 3
-"""If this many parts each have one patient id of their own, those are no placeholders."""
-_GLOBAL_ID = re.compile(r"[1-9]\d{3}\D*$|^.{32}")
-"""Its last number is at least 1000, or it has 32 characters, so it is no row number of a small part."""
+COMPARED_ID_COUNT = 16
+"""This many of a part's lowest ids decide whether its keys have its index, so higher ones may be added."""
 
 
 def split_dataset(
@@ -49,8 +43,6 @@ def split_dataset(
     sample_count = len(cast(Sized, dataset))
     is_former, has_indexed_parts, data_directory = get_split_rules()
     if groups is None:
-        if not is_former:
-            _accept_patient_parts(dataset)
         group_keys = find_groups(dataset, read_sample_groups if is_former else _read_default_groups)
     else:
         group_keys = normalize_groups(groups, sample_count, "split_dataset: groups")
@@ -65,6 +57,10 @@ def split_dataset(
         key = (group_keys and group_keys[row]) or str(sample_key)
         digest = hashlib.blake2b(key.encode(errors="surrogatepass"), digest_size=8, salt=salt).digest()
         rows[int.from_bytes(digest) < validation_fraction * 2**64].append(row)
+    if not rows[True] and validation_fraction * sample_count >= 1:
+        logger.warning(
+            "split_dataset assigned none of %d samples to validation; they may have few groups", sample_count
+        )
     subsets = Subset(dataset, rows[False]), Subset(dataset, rows[True])
     for subset in subsets:
         vars(subset)["split_count"] = split_count + 1
@@ -77,60 +73,36 @@ def _read_default_groups(dataset: Any) -> Groups | None:
     return read_sample_groups(dataset) or read_split_groups(dataset)
 
 
-def _accept_patient_parts(dataset: Any) -> None:
-    """Keep the patient of each `ImageDataset` that has only one. Alone, it takes that for a placeholder."""
-    parts = [part for part in _list_parts(dataset) if hasattr(type(part), "find_sole_patient")]
-    if len(parts) < MIN_PATIENT_PARTS:
-        return
-    patients = [part.find_sole_patient() for part in parts]
-    counts = Counter(filter(None, patients))
-    if len(counts) >= MIN_PATIENT_PARTS:
-        for part, patient in zip(parts, patients, strict=True):
-            if patient and 2 * counts[patient] <= len(parts):
-                part.accept_sole_patient()
-
-
-def _list_parts(dataset: Any) -> list[Any]:
-    if isinstance(dataset, Subset):
-        return _list_parts(dataset.dataset)
-    if isinstance(dataset, ConcatDataset):
-        return [part for inner in dataset.datasets for part in _list_parts(inner)]
-    return [dataset]
-
-
 def _find_stable_ids(dataset: Dataset[Any], data_directory: Path | None) -> Sequence[str] | None:
-    """Return a key for each sample that depends on no other sample, so that growth changes none.
+    """Return ids without the index of a `ConcatDataset`'s part, since an inserted part shifts the others.
 
-    The index of a `ConcatDataset`'s part changes if a part is inserted. But without it, many parts with the
-    same ids would have few keys. So it counts only from `UNINDEXED_PART_COUNT` on, and for no global id.
-    An image has its part's directory, and its part's index among those with an equal prefix.
+    An image has its part's directory instead. A part that repeats the lowest ids of an earlier one numbers
+    its own samples, so it keeps its index, and with that the split of 0.5.0.
     """
-    prefix_counts = Counter[str]()
+    prefixes: list[str] = []
+    owner_by_id: dict[str, Path | int] = {}
 
-    def get_prefix(index: int, part: Any, has_index: bool) -> str:
-        while type(part) is Subset:
-            part = part.dataset
-        is_image_part = getattr(part, "reports_pixels", False)
-        prefix = _get_directory_prefix(part.directory, data_directory) if is_image_part else ""
-        if not has_index:
-            return prefix
-        index = prefix_counts[prefix] if is_image_part else index
-        prefix_counts[prefix] += 1
-        return f"{index}/{prefix}" if index >= UNINDEXED_PART_COUNT else prefix
+    def get_prefix(_: int, part: Any) -> str:
+        base, index = part, len(prefixes)
+        while type(base) is Subset:
+            base = base.dataset
+        if type(base) is ConcatDataset and not hasattr(base, "sample_ids"):
+            return ""  # Its parts have prefixes.
+        is_image_part = getattr(base, "reports_pixels", False)
+        prefixes.append(_get_directory_prefix(base.directory, data_directory) if is_image_part else "")
+        owner = base.directory if is_image_part else index
+        ids = map(str, cast(Sequence[str], find_sample_ids(part)))
+        lowest_ids = heapq.nsmallest(COMPARED_ID_COUNT, ids, key=lambda text: (len(text), text))
+        owners = {owner_by_id.setdefault(prefixes[-1] + sample_id, owner) for sample_id in lowest_ids}
+        return f"{index if owners - {owner} else 0}/{prefixes[-1]}"
 
-    indexed_ids = find_sample_ids(dataset, functools.partial(get_prefix, has_index=True))
-    if indexed_ids is None or not prefix_counts:
-        return indexed_ids
-    if data_directory is None and any(prefix_counts):
+    ids = find_sample_ids(dataset, get_prefix)
+    if ids is not None and data_directory is None and any(prefixes):
         logger.warning(
             "split_dataset has no client.data_dir here, so its split of ImageDataset parts without patients "
             "may differ from that of the same call in Task.load_dataset"
         )
-    ids = find_sample_ids(dataset, functools.partial(get_prefix, has_index=False)) or ()
-    return [  # The prefix "0/" keeps the split that 0.5.0 has for the first part.
-        f"0/{sample_id}" if sample_id == indexed_id or _GLOBAL_ID.search(sample_id) else indexed_id
-        for sample_id, indexed_id in zip(ids, indexed_ids, strict=True)
-    ]
+    return ids
 
 
 def _get_directory_prefix(directory: Path, data_directory: Path | None) -> str:

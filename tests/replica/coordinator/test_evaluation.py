@@ -269,6 +269,17 @@ def test_result_is_outdated_after_a_membership_change():
     assert evaluation.is_outdated(result)
 
 
+@pytest.mark.parametrize("is_accepted", [False, True])
+def test_accepted_validation_failure_does_not_make_the_final_result_partial(monkeypatch, is_accepted):
+    leader, evaluation = begin_required_evaluation()
+    monkeypatch.setattr(type(leader.run), "is_finished", True)
+    leader.run.accepted_validation_failures = {1} if is_accepted else set()
+    send_reply(evaluation, 1, "OSError")
+    leader.now = leader.run.settings.cluster.departure_timeout_s + 1
+    result = finish_evaluation(leader, evaluation)
+    assert result.missing_clients == [1] and result.is_partial is not is_accepted
+
+
 def test_required_evaluation_repeats_a_failed_request():
     leader, evaluation = begin_required_evaluation()
     leader.sessions.open_session(1, 0)

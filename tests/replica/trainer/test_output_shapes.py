@@ -624,7 +624,6 @@ def test_batch_dependent_output_is_that_of_a_single_pass(monkeypatch, name):
 COLUMN_FUNCTIONS = {
     "centered": lambda x: x - x.mean(),
     "offset": lambda x: 100 + x - x.mean(),
-    "slightly centered": lambda x: x - 0.01 * x.mean(),
     "softmax": lambda x: x.softmax(0),
     "rank": lambda x: (x > x.T).sum(1, keepdim=True),
     "maximum": lambda x: (x == x.max()).long(),
@@ -654,18 +653,8 @@ def test_one_batch_dependent_column_among_many_is_that_of_a_single_pass(name):
         assert evaluator.compute_metrics(range(3))[1]["pooled"] == pytest.approx(expected, rel=1e-5), seed
 
 
-@pytest.mark.parametrize(
-    "function",
-    [
-        lambda x: x - 0.002 * x.mean(0),
-        pytest.param(
-            lambda x: x * (1 + 0.005 * len(x)),
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="another size rounds differently"
-            ),
-        ),
-    ],
-)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bfloat16 layers round by as much")
+@pytest.mark.parametrize("function", [lambda x: x - 0.002 * x.mean(0), lambda x: x * (1 + 0.005 * len(x))])
 def test_small_dependence_on_the_batch_is_no_rounding(function):
     evaluator = build_evaluator(function, lambda x, y: cross_entropy(x, y))
     rows = torch.randn(12, CUT, generator=torch.Generator().manual_seed(0))
@@ -687,6 +676,21 @@ def test_rounding_of_a_packed_lstm_needs_no_single_pass(seed, has_autocast):
         )
         with torch.autocast("cpu", enabled=has_autocast):
             return 100 * head(lstm(packed)[1][0][-1])
+
+    evaluator = build_evaluator(run_model, lambda x, y: cross_entropy(x, y))
+    for client in range(12):
+        evaluator.add_rows(client, encode_tensor(torch.randn(9, CUT)), encode_tensor(torch.zeros(9).long()))
+    assert not evaluator.needs_single_pass()
+
+
+def test_bfloat16_rounding_before_a_float32_layer_needs_no_single_pass():
+    torch.manual_seed(0)
+    head = nn.Linear(CUT, CLASSES)
+
+    def run_model(x):
+        """Like the kernel of a packed layer, this rounds in a way that depends on the other rows."""
+        scale = x.abs().max()
+        return head((x * scale).bfloat16().float() / scale)
 
     evaluator = build_evaluator(run_model, lambda x, y: cross_entropy(x, y))
     for client in range(12):

@@ -16,6 +16,10 @@ class ClientReplies:
         self.summed_windows = set()
         self.uploaded_samples = {}
         """The rank of each that a `RowPart` has had since it was last withdrawn, alone or with its client."""
+        self.failed_validations = set()
+        """The client and the evaluated step of each validation reply with an error."""
+        self.validation_steps = {}
+        """By client and evaluation id, the step of the last request."""
         self._requests = defaultdict(dict)
         """By attempt and window, each client's last one."""
         self._revisions = {}
@@ -50,6 +54,8 @@ class ClientReplies:
         match reply:
             case wire.Inventory():
                 self.sample_counts.add((client, reply.sample_count))
+            case wire.ValidationReply() if reply.error:
+                self.failed_validations.add((client, self.validation_steps[client, reply.evaluation_id]))
             case wire.ForwardReply():
                 key = reply.request_key.attempt, reply.request_key.window
                 rows = _list_rows(self._revisions[client, *key, reply.request_key.revision])

@@ -115,6 +115,8 @@ class History:
                 case wire.Departed():
                     self._check_departure_confirmation(run_id, client, message, finish_counts_at_leave)
                 case wire.ValidationRequest():
+                    step = message.split_context.step
+                    self.replies[run_id].validation_steps[client, message.evaluation_id] = step
                     self._check_weights(run_id, message.weights_version, message.weights)
 
         def record_client_message(message):

@@ -657,7 +657,11 @@ class RunChecker:
                 f"the evaluation of step {command.step} is wrong for client {result.client}",
             )
         if (self._training.early_stopping_metric or self.is_evaluation) and not self.is_finished:
-            accepted_clients = self._failed_validation_clients.intersection(command.missing_clients)
+            accepted_clients = {
+                client
+                for client in self._failed_validation_clients.intersection(command.missing_clients)
+                if (client, command.step) in self._replies.failed_validations
+            }
             require(
                 command.missing_clients == sorted({*self.departures, *accepted_clients}),
                 f"P6: the evaluation of step {command.step} omits {command.missing_clients}, "

@@ -9,12 +9,14 @@ import pytest
 from gpsl.errors import DataError
 from gpsl.ledger import commands
 from gpsl.protocol import operator_messages as api
+from gpsl.replica.coordinator.evaluation import Evaluation
 from gpsl.settings import ClusterSettings, RunSettings, TrainingSettings
 from tests.simulations.cluster.faults import ClusterFaultInjector
 from tests.simulations.cluster.scenario import draw_scenario
 from tests.simulations.cluster.simulation import Simulation, run_scenario
 from tests.simulations.cluster.test_liveness import SCENARIO, disable_logging  # noqa: F401
 from tests.simulations.cluster.worker import HashWorker
+from tests.simulations.consensus.checker import SafetyViolation
 
 EARLY_STOPPING = {"early_stopping_metric": "hash:min", "early_stopping_evaluations": 1000}
 TIMEOUT_S = 60
@@ -74,8 +76,7 @@ def test_evaluations_omit_only_departed_clients_under_random_faults(seed):
     assert simulation.coverage["entries: RecordEvaluation"]
 
 
-@pytest.mark.parametrize("seed", range(1, 4))
-def test_missing_validation_set_needs_one_acceptance(monkeypatch, seed):
+def run_without_validation_set(monkeypatch, seed):
     class InactiveInjector(ClusterFaultInjector):
         def __init__(self, simulation):
             super().__init__(simulation)
@@ -101,5 +102,23 @@ def test_missing_validation_set_needs_one_acceptance(monkeypatch, seed):
     training = TrainingSettings(4, epochs=3, checkpoint_interval_steps=4, window_steps=1, **EARLY_STOPPING)
     settings = RunSettings(training, ClusterSettings(departure_timeout_s=3.0))
     scenario = replace(SCENARIO, sample_counts=[24, 24, 0, 0], runs=[settings], has_validation=True)
-    coverage = run_scenario(seed, scenario, InactiveInjector).coverage
+    return run_scenario(seed, scenario, InactiveInjector).coverage
+
+
+@pytest.mark.parametrize("seed", range(1, 4))
+def test_missing_validation_set_needs_one_acceptance(monkeypatch, seed):
+    coverage = run_without_validation_set(monkeypatch, seed)
     assert coverage["departures: accepted"] == 1 and coverage["returns at an epoch"]
+
+
+def test_checker_detects_an_accepted_client_that_is_omitted_without_a_failure(monkeypatch):
+    def omit_accepted_clients(evaluation, *arguments):
+        initialize(evaluation, *arguments)
+        for client in evaluation._run.accepted_validation_failures & evaluation._next_rows.keys():
+            evaluation._emptied_clients.add(client)
+            del evaluation._next_rows[client]
+
+    initialize = Evaluation.__init__
+    monkeypatch.setattr(Evaluation, "__init__", omit_accepted_clients)
+    with pytest.raises(SafetyViolation, match="P6"):
+        run_without_validation_set(monkeypatch, 1)

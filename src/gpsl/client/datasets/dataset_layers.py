@@ -10,7 +10,7 @@ from typing import Any, cast
 
 import numpy as np
 import torch
-from torch.utils.data import ConcatDataset, Subset
+from torch.utils.data import ConcatDataset, Dataset, Subset
 
 from gpsl.model.sample_groups import has_split_groups
 from gpsl.sampling.draws import Array
@@ -66,6 +66,32 @@ def iterate_base_rows(dataset: Any, rows: Array) -> Iterator[tuple[Any, Array]]:
             yield from iterate_base_rows(part, rows[(start <= rows) & (rows < stop)] - start)
     else:
         yield dataset, rows
+
+
+def find_wrapped_dataset(dataset: Any) -> Any:
+    """Return None unless `dataset` is a wrapper, which holds exactly one other dataset of its own length."""
+    inner = [value for value in _list_attributes(dataset) if isinstance(value, Dataset)]
+    if len(inner) != 1 or any(value is dataset for value in _list_attributes(inner[0])):
+        return None
+    return inner[0] if isinstance(inner[0], Sized) and len(inner[0]) == len(dataset) else None
+
+
+def may_reorder_rows(wrapper: Any) -> bool:
+    """Return whether an attribute of `wrapper` may have another index of its dataset for each row."""
+    for value in _list_attributes(wrapper):
+        is_array = isinstance(value, np.ndarray | torch.Tensor) and value.ndim == 1
+        if (is_array or isinstance(value, list | tuple | range)) and len(rows := cast(Any, value)) == len(
+            wrapper
+        ):
+            head = rows[:COMPARED_ID_COUNT].tolist() if is_array else list(rows[:COMPARED_ID_COUNT])
+            has_integers = all(isinstance(row, int | np.integer) for row in head)
+            if has_integers and 2 * len(set(head)) > len(head) and head != list(range(len(head))):
+                return True  # Class labels have fewer distinct values.
+    return False
+
+
+def _list_attributes(value: object) -> list[object]:
+    return list(getattr(value, "__dict__", {}).values())
 
 
 def has_row_numbers_as_ids(dataset: Any, sample_ids: Iterable[object]) -> bool:

@@ -11,7 +11,12 @@ import torch
 from torch.utils._pytree import tree_map_only
 from torch.utils.data import Dataset, Subset, TensorDataset, default_collate
 
-from gpsl.client.datasets.dataset_layers import iterate_base_datasets, iterate_base_rows
+from gpsl.client.datasets.dataset_layers import (
+    find_wrapped_dataset,
+    iterate_base_datasets,
+    iterate_base_rows,
+    may_reorder_rows,
+)
 from gpsl.client.datasets.interruption import INTERRUPTION_CHECK
 from gpsl.client.datasets.read_failures import BadSectorError, compute_failure_timeout
 from gpsl.client.passes.engine import ClientEngine
@@ -82,7 +87,7 @@ class RowReader:
                 "a dataset item must be a pair (input, label) whose label is a number or a tensor"
             )
         if (count := count_reported_images()) is not None and count - image_count < len(rows):
-            self._report_cached_images(rows)
+            _report_cached_images(self.dataset, rows)
         return batch[0], batch[1]
 
     def encode_random_states(self) -> bytes:
@@ -101,13 +106,6 @@ class RowReader:
         keys = (self.engine.training.seed, "dataset", *keys)
         seed_generators(self.engine.device, *keys, shares_seed=shares_seed)
         seed(*keys)
-
-    def _report_cached_images(self, rows: Array) -> None:
-        """A subclass of `ImageDataset` that caches its samples decodes, and so reports, each only once."""
-        if any(hasattr(type(base), "report_cached_images") for base in iterate_base_datasets(self.dataset)):
-            for base, base_rows in iterate_base_rows(self.dataset, rows):
-                if hasattr(type(base), "report_cached_images"):
-                    base.report_cached_images(base_rows.tolist())
 
     def _load_monitored_batch(self, rows: Array, keys: tuple[int | str, ...]) -> Any:
         """Report the progress, and raise `BadSectorError` for an I/O error that has lasted."""
@@ -145,6 +143,28 @@ class RowReader:
         if type(batch) is tuple and len(batch) == 2 and type(batch[0]) is type(batch[1]) is torch.Tensor:
             return batch[0].clone(), batch[1].clone()  # `tree_map_only` costs more than these copies.
         return tree_map_only(torch.Tensor, torch.clone, batch)
+
+
+def _report_cached_images(dataset: Any, rows: Array) -> None:
+    """A subclass of `ImageDataset` that caches its samples decodes, and so reports, each only once."""
+    if _has_image_dataset(dataset):
+        for base, base_rows in iterate_base_rows(dataset, rows):
+            if hasattr(type(base), "report_cached_images"):
+                base.report_cached_images(base_rows.tolist())
+            elif (
+                len(base_rows)
+                and (inner := find_wrapped_dataset(base)) is not None
+                and not may_reorder_rows(base)
+            ):
+                _report_cached_images(inner, base_rows)
+
+
+def _has_image_dataset(dataset: Any) -> bool:
+    return any(
+        hasattr(type(base), "report_cached_images")
+        or ((inner := find_wrapped_dataset(base)) is not None and _has_image_dataset(inner))
+        for base in iterate_base_datasets(dataset)
+    )
 
 
 def _iterate_interruptibly(rows: list[int], on_progress: Callable[[], None]) -> Iterator[int]:

@@ -11,8 +11,9 @@ from typing import TYPE_CHECKING, Any, NamedTuple
 
 import numpy as np
 import torch
-from torch.utils.data import ConcatDataset, Dataset, Subset
+from torch.utils.data import ConcatDataset, Subset
 
+from gpsl.client.datasets.dataset_layers import find_wrapped_dataset
 from gpsl.client.datasets.row_reader import RowReader
 from gpsl.client.datasets.sample_loader import raise_if_host_error
 from gpsl.client.datasets.sample_search import compute_fingerprints, hash_tensor_rows, hash_values
@@ -208,20 +209,12 @@ def _is_row_random(reader: RowReader, row: Array) -> bool:
 
 
 def _remove_layer(dataset: Any) -> tuple[Any, Array] | None:
-    """A wrapper is a dataset that holds exactly one other dataset of its own length."""
     if isinstance(dataset, Subset) and isinstance(dataset.dataset, Sized):
         with contextlib.suppress(TypeError, ValueError, IndexError):  # The keys may not be integers.
             rows = np.arange(len(dataset.dataset))[np.fromiter(map(int, dataset.indices), np.int64)]
             return (dataset.dataset, rows) if len(rows) == len(dataset) else None
-    inner = [value for value in _list_attributes(dataset) if isinstance(value, Dataset)]
-    if len(inner) != 1 or any(value is dataset for value in _list_attributes(inner[0])):
-        return None
-    is_wrapped = isinstance(inner[0], Sized) and len(inner[0]) == len(dataset)
-    return (inner[0], np.arange(len(dataset))) if is_wrapped else None
-
-
-def _list_attributes(value: object) -> list[object]:
-    return list(getattr(value, "__dict__", {}).values())
+    inner = find_wrapped_dataset(dataset)
+    return None if inner is None else (inner, np.arange(len(dataset)))
 
 
 def _hash_ids(dataset: Any, ids: list[object], data_directory: Path | None) -> SampleIds:

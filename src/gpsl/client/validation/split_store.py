@@ -326,7 +326,7 @@ class SplitStore:
         self.trained_images.inherit_lost_keys(lineage.run_names)
         if version := self._restore_version(self._run_name, context, listing, lineage):
             return version
-        histories = []
+        histories, exported_id = [], self._source.engine.settings.weights_run_id
         for name in () if listing.is_held_out else sorted(lineage.history_names):
             stored = self._read_file(name)
             last_context = replace(context, summary=stored.ledger_summary or context.summary)
@@ -336,6 +336,10 @@ class SplitStore:
                 or next(iter(stored.versions), None)
             ):
                 histories.append(self._add_past_admissions(name, version, listing))
+                lost = version.lost_summary
+                if lost and lost.has_other_training and lost.run_id != exported_id:
+                    keys = lost.restrict_to_all_runs().find_admitted_keys(listing, self._salt)
+                    histories.append(SplitHistory.from_unknown_past(None).add_past_admissions(keys))
         return _Version(SplitHistory.from_earlier_runs(histories, listing))
 
     def _find_earlier_run_keys(
@@ -344,16 +348,21 @@ class SplitStore:
         """Return `_RunFile.earlier_run_keys`. After a state loss, only the last run's summary is available.
 
         The earlier histories are read at the first inventory, and at the first with validation samples.
+        If they have other training samples, they are read again for each new validation sample or group.
         """
-        keys, lost = listing.validation.keys, base.lost_summary
-        has_listed = any(version.history.kind for version in stored.versions)
-        if not self._source.has_validation or (stored.versions and (has_listed or not len(keys))):
-            return stored.earlier_run_keys
+        keys, lost, known_keys = listing.validation.keys, base.lost_summary, stored.earlier_run_keys
+        if known_keys is None:
+            is_current = not len(keys) or any(version.history.kind for version in stored.versions)
+        else:
+            has_groups = base.history.has_listed_groups(keys, listing.validation_groups)
+            is_current = has_groups and base.history.has_listed(keys)
+        if not self._source.has_validation or (stored.versions and is_current):
+            return known_keys
         if lost and lost.has_other_training:
             admitted_keys = lost.restrict_to_all_runs().find_admitted_keys(listing, self._salt)
-            return frozenset(keys[~find_members(keys, admitted_keys)].tolist())
+            return frozenset(keys[~find_members(keys, admitted_keys)].tolist()).union(known_keys or ())
         if self._source.engine.settings.is_evaluation or (context.has_initial_weights and base.has_inherited):
-            return None
+            return known_keys
         masks, digests = [], set()
         for path in (self._state_directory / SPLIT_HISTORIES_DIRECTORY_NAME).glob("*"):
             if path.name.isalnum() and path.name != self._run_name:
@@ -367,7 +376,9 @@ class SplitStore:
                         if digest not in digests and not history.has_only_grown(listing.training):
                             masks.append(~history.find_admissible(listing))
                         digests.add(digest)
-        return frozenset(keys[np.any(masks, axis=0)].tolist()) if masks else None
+        return (
+            frozenset(keys[np.any(masks, axis=0)].tolist()).union(known_keys or ()) if masks else known_keys
+        )
 
     def _save_lost_summary(self, context: SplitContext) -> None:
         """Keep that of an earlier run whose history is lost, because this run's summary replaces it."""

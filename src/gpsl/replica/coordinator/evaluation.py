@@ -189,10 +189,6 @@ class Evaluation:
 
     def handle_client_reply(self, client: int, reply: ValidationReply) -> Problem | None:
         """Return what is wrong with the expected `reply`, if anything."""
-        if reply.error and self._accepts_failure(client):
-            self._emptied_clients.add(client)
-            del self._next_rows[client]
-            return None
         layout = self._get_expected_layout(client, reply)
         row_count = len(reply.labels) // layout.label.row_bytes
         max_rows = self._stored_uploads.get(client, self._requests).max_rows
@@ -202,6 +198,10 @@ class Evaluation:
             if reply.layout and reply.layout.label != self._label_types.get(client, reply.layout.label):
                 self._discard_rows(client)
             self._reply_errors[client] = detail
+            if reply.error and self._accepts_failure(client):
+                self._emptied_clients.add(client)
+                del self._next_rows[client]
+                return None
             problem: Problem | None = Problem(detail, bool(reply.error) and reply.is_outage)
         elif reply.total_rows == 0 and (reply.had_samples or client in self._run.validated_clients):
             problem = self._check_emptied_set(client)
@@ -440,8 +440,7 @@ class Evaluation:
 
     def _accepts_failure(self, client: int) -> bool:
         """A client that has already sent rows has a validation dataset again, so its failure is a new one."""
-        is_accepted = client in self._run.accepted_validation_failures
-        return is_accepted and self.is_required and not self._next_rows[client]
+        return client in self._run.accepted_validation_failures and not self._next_rows[client]
 
     def _check_reply(self, reply: ValidationReply, layout: Layout, row_count: int, max_rows: int) -> str:
         if reply.error:

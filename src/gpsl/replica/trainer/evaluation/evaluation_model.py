@@ -78,12 +78,6 @@ class EvaluationModel:
             stack.callback(self._save_attributes(self._shared_namespaces))
             yield
 
-    @property
-    def has_float32_kernels(self) -> bool:
-        """A GPU may compute float32 layers in TF32."""
-        is_narrow = self._training.mixed_precision or get_torch_dtype(self._layout.compute_dtype).itemsize < 4
-        return self._device.type == "cpu" and not is_narrow
-
     def load_state(self, state: bytes | memoryview, layout: Layout) -> tuple[memoryview, int | None]:
         """Return the client-side weights of `state`, and their version unless it is the newest."""
         self._layout, self._shared_namespaces, trees = layout, {}, decode_state(state)

@@ -17,8 +17,6 @@ from gpsl.model.tensors import encode_tensor
 
 _TOLERANCE = 1 / 16
 """A row of another sample differs by about the distance between samples, and a rounded one by much less."""
-_KEPT_ROW_TOLERANCE = 1 / 4096
-"""With float32 on a CPU, for a row that keeps its index and its batch size, and so most of its rounding."""
 _FLOAT32_TOLERANCE = 1e-5
 _MAX_CHANGED_FRACTION = 1 / 4
 """The rounding for another batch size may change some values entirely, such as the result of an argmax."""
@@ -59,8 +57,6 @@ class _Evidence:
     is_random: bool = False
     max_errors: torch.Tensor = _ZERO
     """For each column, between two rows of one sample in batches of equal size."""
-    max_kept_errors: torch.Tensor = _ZERO
-    """Like `max_errors`, but only for float32 rows that kept their index while other rows were replaced."""
     max_distances: torch.Tensor = _ZERO
     """For each column, between the rows of two samples."""
     changed_count: int = 0
@@ -77,7 +73,6 @@ class _Evidence:
         self.is_random |= other.is_random
         if len(self.row_shapes) == 1:
             self.record_errors(other.max_errors, other.max_distances)
-            self.max_kept_errors = self.max_kept_errors.maximum(other.max_kept_errors)
             self.record_resized_rows(other.column_changed_counts, other.resized_count)
         self.changed_count += other.changed_count
         self.compared_count += other.compared_count
@@ -98,9 +93,7 @@ class _Evidence:
             return OutputKind.CONSTANT
         return OutputKind.SCALAR if self.is_scalar else None
 
-    def follows_samples(self, has_float32_kernels: bool) -> bool:
-        if has_float32_kernels and (self.max_kept_errors > _KEPT_ROW_TOLERANCE * self.max_distances).any():
-            return False
+    def follows_samples(self) -> bool:
         is_independent = self.is_random or (
             self.changed_count <= _MAX_CHANGED_FRACTION * self.compared_count
             and int(self.column_changed_counts.max()) <= _MAX_COLUMN_CHANGED_FRACTION * self.resized_count
@@ -125,12 +118,10 @@ class OutputCheck:
         has_one_structure = len(self._structures) < 2 and not self.has_failed_pass
         return has_one_structure and all(x.classify_shape() for x in self._evidence.values())
 
-    def list_kinds(self, has_float32_kernels: bool) -> list[OutputKind] | None:
+    def list_kinds(self) -> list[OutputKind] | None:
         """Return the kind of each leaf, or None if the batches' outputs cannot be combined."""
         pairs = [(kind, x) for x in self._evidence.values() if (kind := x.classify_shape())]
-        follows_samples = all(
-            x.follows_samples(has_float32_kernels) for kind, x in pairs if kind is OutputKind.ROWS
-        )
+        follows_samples = all(x.follows_samples() for kind, x in pairs if kind is OutputKind.ROWS)
         return [kind for kind, _ in pairs] if follows_samples and self.has_combinable_shapes else None
 
     def merge_check(self, other: "OutputCheck") -> None:
@@ -180,12 +171,10 @@ class OutputCheck:
         for index in self._list_row_indices():
             expected, actual, evidence = outputs.leaves[index], replaced.leaves[index], self._evidence[index]
             evidence.is_random |= index in random_indices
-            errors = _measure_distances(actual[~is_replaced], expected[~is_replaced])
             evidence.record_errors(
-                errors, _measure_distances(actual[is_replaced], expected[is_replaced], non_finite_distance=0)
+                _measure_distances(actual[~is_replaced], expected[~is_replaced]),
+                _measure_distances(actual[is_replaced], expected[is_replaced], non_finite_distance=0),
             )
-            if errors.any() and _needs_float32(expected):
-                evidence.max_kept_errors = evidence.max_kept_errors.maximum(errors)
 
     def compare_first_rows(self, batches: list[Outputs], joint: Outputs) -> None:
         """`joint` is the result of one pass on the first sample of each of `batches`.
@@ -209,13 +198,6 @@ class OutputCheck:
         if not self.has_combinable_shapes:
             return []
         return [index for index, x in self._evidence.items() if x.classify_shape() is OutputKind.ROWS]
-
-
-def _needs_float32(values: torch.Tensor) -> bool:
-    """Return False for integers, and for the results of a model's own autocast."""
-    return values.is_floating_point() and not any(
-        torch.equal(values.to(dtype).to(values.dtype), values) for dtype in (torch.bfloat16, torch.float16)
-    )
 
 
 def _find_changes(expected: torch.Tensor, actual: torch.Tensor) -> torch.Tensor:

@@ -35,7 +35,7 @@ class PooledMetrics:
             self._restore_state = model.save_state()
             return
         check, first_row = rows.finish_check(), rows.clients[min(rows.clients)].first_row
-        kinds = check.list_kinds(model.has_float32_kernels)
+        kinds = check.list_kinds()
         self._kinds, self.needs_single_pass = kinds or [], kinds is None
         self._has_batch_term = check.has_auxiliary_loss or OutputKind.SCALAR in self._kinds
         if self.needs_single_pass:
