@@ -17,7 +17,7 @@ A record is on disk before its reply is sent. It counts only if the chain's link
 attempt, and no withdrawal contains it. It may occur more than once. Records hold indices, never sample ids.
 """
 
-import itertools
+import contextlib
 import logging
 import os
 import re
@@ -97,31 +97,59 @@ class RecordWriter:
         self._run_directory = run_directory
         self._header = RecordsHeader(RECORDS_FORMAT_VERSION, client_name, batch_size)
         self._file: BinaryIO | None = None
-        self._file_numbers = itertools.count()
-        """The numbers of new files. None is reused, so that records which were moved away can be merged with
-        later ones."""
+        self._next_number = self._find_next_number()
+        """No number is reused. A gap thus shows that records were moved away, and they can be merged back."""
+        self._failed_write: tuple[Path, int] | None = None
+        """The file and the offset of a failed write whose bytes are not removed yet."""
 
     def append_record(self, *records: msgspec.Struct) -> None:
-        """Write `records`. After a failed write, the next record starts a new file behind the torn one."""
+        """Write `records`. A failed write is removed, and the next record starts a new file."""
         data = b"".join([encode_record(msgspec.msgpack.encode(record)) for record in records])
-        file, self._file = self._file, None
-        if file and not os.path.exists(file.name):
-            file.close()
-            file = None
-        is_new_file = file is None
-        if file is None:
-            paths = (
-                self._run_directory / f"{self._file_prefix}-{number:06d}" for number in self._file_numbers
-            )
-            file = next(path for path in paths if not path.exists()).open("xb")
-            data = encode_record(msgspec.msgpack.encode(self._header)) + data
-        file.write(data)
-        file.flush()
-        if self._is_synced:
-            os.fdatasync(file.fileno())
-            for name in ("", "..") if is_new_file else ():
-                LocalFileSystem(self._run_directory).sync(name)
-        self._file = file
+        self._remove_failed_write()
+        if self._file and not os.path.exists(self._file.name):
+            self.close_file()
+        number = self._next_number
+        if self._file is None:
+            number = max(number, self._find_next_number())
+            self._file = (self._run_directory / f"{self._file_prefix}-{number:06d}").open("xb", buffering=0)
+            data, number = encode_record(msgspec.msgpack.encode(self._header)) + data, number + 1
+        file, offset = self._file, self._file.tell()
+        try:
+            while data:
+                data = data[file.write(data) :]
+            if self._is_synced:
+                os.fdatasync(file.fileno())
+                for name in () if offset else ("", ".."):
+                    LocalFileSystem(self._run_directory).sync(name)
+        except OSError:
+            self._failed_write = Path(file.name), offset
+            self._remove_failed_write()
+            self.close_file()
+            raise
+        self._next_number, self._failed_write = number, None
+
+    def mark_moved_files(self) -> None:
+        """Start a file in a restored directory, so that a later process also continues after the gap."""
+        if self._next_number:
+            self.append_record()
+
+    def _find_next_number(self) -> int:
+        paths = self._run_directory.glob(f"{self._file_prefix}-{'[0-9]' * 6}")
+        return max((int(path.name[-6:]) + 1 for path in paths), default=0)
+
+    def _remove_failed_write(self) -> None:
+        """Its reply was not sent. A lookup could not tell its bytes from a corrupt record."""
+        if self._failed_write is None:
+            return
+        path, offset = self._failed_write
+        with contextlib.suppress(OSError):
+            if offset:
+                os.truncate(path, offset)
+            else:
+                path.unlink(missing_ok=True)
+            if self._is_synced:
+                LocalFileSystem(self._run_directory).sync(path.name if offset else "")
+            self._failed_write = None
 
     def close_file(self) -> None:
         file, self._file = self._file, None

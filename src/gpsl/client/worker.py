@@ -142,7 +142,7 @@ class ClientWorker:
         self._past_use = PastUseRecorder(records_directory, context.client_id, announcement.client_index)
         self._early_loads = EarlyLoads(self._epochs)
         self._progress_records = RecordWriter(
-            run_directory, context.client_id, engine.training.batch_size, False, PROGRESS_FILE_PREFIX
+            run_directory, context.client_id, engine.training.batch_size, syncs_records, PROGRESS_FILE_PREFIX
         )
         self._rechecker = Rechecker(self._epochs, run_directory)
         self._window_rechecker = WindowRechecker(self._epochs)
@@ -186,6 +186,8 @@ class ClientWorker:
             restore_run_directory(self._run_directory, self.chain)
             self._write_run_markers()
             (self._run_directory / LOST_UPLOADS_NAME).touch()  # This process still knows its uploads.
+            for writer in (self._records, self._upload_records, self._progress_records):
+                writer.mark_moved_files()
 
     def _write_run_markers(self) -> None:
         write_previous_run_id(self._run_directory, self._announcement.previous_run_id)

@@ -161,7 +161,7 @@ class OpenEpochs:
         self.source, self.splits, self.salt, self._is_synced = source, splits, salt, is_synced
         self.lists_directory = state_directory / SAMPLE_LISTS_DIRECTORY_NAME
         self._logs_directory = state_directory / USE_LOGS_DIRECTORY_NAME / run_id.hex()
-        self.orders = SampleOrders(state_directory, run_id, salt, source.open_fingerprints)
+        self.orders = SampleOrders(state_directory, run_id, salt, source.open_fingerprints, is_synced)
         self.data_by_epoch: dict[int, EpochData] = {}
         self.unreadable_heads: dict[tuple[int, bytes], dict[int, bool]] = {}
         """The head candidates that may be unreadable, by epoch, list digest and index. The value is True if

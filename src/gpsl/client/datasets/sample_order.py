@@ -28,6 +28,7 @@ from gpsl.client.state_file import StateFile
 from gpsl.errors import DataError
 from gpsl.ledger.commands import Allocation
 from gpsl.sampling.draws import Array
+from gpsl.storage.files import LocalFileSystem
 
 SAMPLE_ORDERS_DIRECTORY_NAME = "sample-orders"
 
@@ -58,11 +59,12 @@ class SampleOrders:
         run_id: bytes,
         salt: bytes,
         open_fingerprints: Callable[[SampleLoader], RowFingerprints],
+        is_synced: bool,
     ) -> None:
         self.directory = get_orders_directory(state_directory, run_id)
         self._open_fingerprints = open_fingerprints
         self._logs_directory = state_directory / USE_LOGS_DIRECTORY_NAME / run_id.hex()
-        self._salt = salt
+        self._salt, self._is_synced = salt, is_synced
 
     def record_inventory(
         self, dataset: LoadedDataset, samples: SampleList, allocation: Allocation, previous: Allocation | None
@@ -145,7 +147,7 @@ class SampleOrders:
         if record is None:
             self._write_record(dataset, samples, allocation, has_use_log)
         elif needs_proof:
-            self._get_file(allocation).write_value(replace(record, has_complete_use_log=False))
+            self._save_record(allocation, replace(record, has_complete_use_log=False))
 
     def rebuild_use_log(
         self, dataset: LoadedDataset, samples: SampleList, allocation: Allocation, use_log: UseLog
@@ -159,7 +161,7 @@ class SampleOrders:
             indices, fingerprints = _list_hashed_indices(allocation), self._open_fingerprints(dataset.loader)
             use_log.add_missing_samples(dataset.loader, samples, indices, fingerprints)
             self._create_log_file(allocation)
-            self._get_file(allocation).write_value(replace(record, has_complete_use_log=True))
+            self._save_record(allocation, replace(record, has_complete_use_log=True))
 
     def restore_use_log(self, use_log: UseLog, allocation: Allocation, order: Array, indices: Array) -> None:
         """Log the samples that precede `indices` in `order` as used, if `use_log` was just opened."""
@@ -189,7 +191,8 @@ class SampleOrders:
     def _create_log_file(self, allocation: Allocation) -> None:
         """A missing log is then a lost one."""
         self._logs_directory.mkdir(parents=True, exist_ok=True)
-        (self._logs_directory / _get_record_name(allocation)).touch()
+        (path := self._logs_directory / _get_record_name(allocation)).touch()
+        self._sync_file(path)
 
     def _write_record(
         self, dataset: LoadedDataset, samples: SampleList, allocation: Allocation, has_complete_use_log: bool
@@ -199,7 +202,16 @@ class SampleOrders:
             for prefix, indices in _select_part_probes(dataset, samples).items()
         }
         record = OrderRecord(1, has_complete_use_log, probe_parts(dataset.loader, probed_rows))
-        self._get_file(allocation).write_value(record)
+        self._save_record(allocation, record)
+
+    def _save_record(self, allocation: Allocation, record: OrderRecord) -> None:
+        (file := self._get_file(allocation)).write_value(record)
+        self._sync_file(file.path)
+
+    def _sync_file(self, path: Path) -> None:
+        """Also sync its directories up to the state directory, which may be as new as `path`."""
+        for name in (path.name, "", "..", "../..") if self._is_synced else ():
+            LocalFileSystem(path.parent).sync(name)
 
     def _get_snapshot_path(self, allocation: Allocation) -> Path:
         return self.directory / f"{_get_record_name(allocation)}.snapshot"
@@ -209,7 +221,7 @@ class SampleOrders:
         return StateFile(self.directory / f"{name}.columns", bytes, is_synced=False)
 
     def _get_file(self, allocation: Allocation) -> StateFile[OrderRecord]:
-        """The file is not synced: without it, unchanged data still continues."""
+        """A damaged file counts as lost: without it, unchanged data still continues."""
         return StateFile(self.directory / _get_record_name(allocation), OrderRecord, is_synced=False)
 
 
