@@ -6,7 +6,7 @@ from collections import deque
 import pytest
 from msgspec.structs import replace
 
-from gpsl.client.passes.sealed_gradients import SealedGradients
+from gpsl.client.passes.sealed_gradients import SEALED_GRADIENTS_FILE_NAME, SealedGradients
 from gpsl.client.worker import ClientWorker
 from gpsl.errors import DataError
 from tests.client.test_sample_identity import NumberedSamples, open_epoch
@@ -49,3 +49,44 @@ def test_other_limits_count_like_other_code(tmp_path):
     )
     continued = ClientWorker(worker._engine, announcement, worker._source.context, tmp_path, tmp_path, b"")
     assert continued._sealed_gradients._code_hash != worker._sealed_gradients._code_hash
+
+
+def record_gradient(directory, code_key, gradient, activation_gradients=b"rows", **spec_fields):
+    request = create_work(None, range(4)).request
+    request.spec = replace(request.spec, **spec_fields)
+    gradients = SealedGradients(directory, bytes(16), code_key)
+    pass_id = gradients.identify_pass(request, [memoryview(activation_gradients)])
+    gradients.record_gradient(request, pass_id, memoryview(gradient))
+
+
+@pytest.mark.parametrize("has_changed_task", [False, True])
+@pytest.mark.parametrize("loss", ["directory", "file", "content", "zeros", "last write"])
+def test_window_without_its_checksum_is_refused_only_after_a_change_of_the_task(
+    tmp_path, loss, has_changed_task
+):
+    path = tmp_path / SEALED_GRADIENTS_FILE_NAME
+    record_gradient(tmp_path, "old", b"first", attempt=1)
+    contents = {"content": b"", "zeros": bytes(path.stat().st_size), "last write": path.read_bytes()}
+    record_gradient(tmp_path, "old", b"first", attempt=2)
+    path.unlink()
+    if loss in contents:
+        path.write_bytes(contents[loss])
+    directory = tmp_path / "deleted" if loss == "directory" else tmp_path
+    for attempt in (3, 4):
+        with (
+            pytest.raises(DataError, match="lacks the checksum")
+            if has_changed_task
+            else contextlib.nullcontext()
+        ):
+            record_gradient(
+                directory, "new", b"", attempt=attempt, sealed_attempt=2, has_changed_task=has_changed_task
+            )
+
+
+def test_repetition_with_other_activation_gradients_is_answered_and_keeps_the_checksum(tmp_path):
+    spec_fields = {"attempt": 2, "sealed_attempt": 1, "has_changed_task": True}
+    record_gradient(tmp_path, "old", b"first")
+    record_gradient(tmp_path, "new", b"second", b"other rows", **spec_fields)
+    with pytest.raises(DataError, match="another weight gradient"):
+        record_gradient(tmp_path, "new", b"second", **spec_fields)
+    record_gradient(tmp_path, "new", b"first", **spec_fields)

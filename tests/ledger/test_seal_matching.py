@@ -45,3 +45,13 @@ def test_accepted_code_ends_the_match_of_a_seal_without_checksums():
     assert run.matches_seal(build_seal())
     apply_run_command(run, commands.RecordBuild(0, 0, replace(BUILD, task_digest="b")), b"")
     assert run.continued_window_limit == 1 and not run.matches_seal(build_seal())
+
+
+@pytest.mark.parametrize(
+    ("build_fields", "is_changed"), [({"task_digest": "b"}, True), ({"release": "9.0.0"}, False)]
+)
+def test_only_other_code_changes_the_task_of_a_seal(build_fields, is_changed):
+    run = seal_run(seal := build_seal())
+    apply_run_command(run, commands.RecordBuild(0, 0, replace(BUILD, **build_fields)), b"")
+    assert run.has_changed_task_since(seal) == is_changed
+    assert not run.has_changed_task_since(replace(seal, window_index=1))

@@ -416,6 +416,11 @@ class RunState(msgspec.Struct):
         offset = window - self.window_count
         return self.sealed_windows[offset] if offset < len(self.sealed_windows) else None
 
+    def has_changed_task_since(self, seal: commands.SealWindow) -> bool:
+        """False for a seal without checksums, which no repetition matches after such a change."""
+        is_continued = seal.window_index < self.continued_window_limit
+        return is_continued and self.has_changed_rates and seal.attempt != commands.UNKNOWN_ATTEMPT
+
     def matches_seal(self, repetition: commands.SealWindow) -> bool:
         """Return whether `repetition` agrees with the window's committed seal."""
         seal = self.get_seal(repetition.window_index)

@@ -60,6 +60,8 @@ class WindowSpec(msgspec.Struct, frozen=True, array_like=True):
     """If False, the row store fills the window, and no client gets this spec."""
     sealed_attempt: int = 0
     """If not 0, this repeats a window that was sealed in that attempt, and needs the same labels."""
+    has_changed_task: bool = False
+    """Whether the Task's code or limits have changed since `sealed_attempt`."""
 
 
 class RequestKey(msgspec.Struct, array_like=True):

@@ -4,6 +4,7 @@ import math
 
 import pytest
 
+from gpsl.ledger.run_state import RunState
 from gpsl.protocol import operator_messages as api
 from gpsl.replica.coordinator.membership.sample_reports import SampleReports
 from gpsl.replica.coordinator.step.seals import Seals
@@ -13,6 +14,7 @@ from tests.simulations.cluster import model
 from tests.simulations.cluster.simulation import Simulation
 from tests.simulations.cluster.test_liveness import disable_logging  # noqa: F401
 from tests.simulations.cluster.test_outages import run_with_event
+from tests.simulations.cluster.worker import HashWorker
 from tests.simulations.consensus.checker import SafetyViolation
 
 SEALED_WINDOW = 8
@@ -146,6 +148,21 @@ def test_sealed_window_with_other_gradients_waits_until_they_are_restored(monkey
     simulation = run_with_fault_at_seal(monkeypatch, change_gradients, has_failover=True)
     assert "computes other gradients" in reasons[0]
     assert simulation.history.run.dropped_count == 0
+
+
+@pytest.mark.parametrize("has_changed_task", [False, True])
+def test_only_a_repetition_reports_a_changed_task_to_its_clients(monkeypatch, has_changed_task):
+    run_backward, flags = HashWorker.run_backward, set()
+
+    def record_flags(worker, job, gradient_parts):
+        flags.add((bool(job.request.spec.sealed_attempt), job.request.spec.has_changed_task))
+        return run_backward(worker, job, gradient_parts)
+
+    monkeypatch.setattr(HashWorker, "run_backward", record_flags)
+    if has_changed_task:
+        monkeypatch.setattr(RunState, "has_changed_task_since", lambda *_: True)
+    run_with_fault_at_seal(monkeypatch, lambda *_: None, has_failover=True)
+    assert flags == {(False, False), (True, has_changed_task)}
 
 
 def run_with_restored_samples(monkeypatch):

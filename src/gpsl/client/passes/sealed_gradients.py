@@ -3,10 +3,11 @@
 The leader compares the activations and their gradients with the seal. Only the client can see that its
 backward pass has changed. So it stores a checksum of each window's result, which never leaves it.
 
-Format 1 is `SLOT_COUNT` slots of `_SLOT`, by window index. The file is not synced, because a restart of the
-process changes the code. A lost slot is not compared.
+Format 1 is `SLOT_COUNT` slots of `_SLOT`, by window index. The file is not synced: without its slot, a
+client repeats a window unless the leader reports a change of the code or the limits since the seal.
 """
 
+import contextlib
 import hashlib
 import os
 import struct
@@ -22,7 +23,8 @@ SEALED_GRADIENTS_FILE_NAME = "sealed-gradients"
 FORMAT_VERSION = 1
 SLOT_COUNT = 4096
 _SLOT = struct.Struct("<B8s8s16s")
-"""The format version, a hash of the pass and its activation gradients, one of the code, and the checksum."""
+"""The format version, the result of `identify_pass`, a hash of the code, and the checksum."""
+_WINDOW_ID_BYTES = 4
 
 
 class SealedGradients:
@@ -35,32 +37,41 @@ class SealedGradients:
         spec, checksum = request.spec, 0
         for part in activation_gradients:
             checksum = zlib.crc32(part, checksum)
-        fields = self._run_id, spec.window, spec.sealed_attempt or spec.attempt, checksum
-        return hashlib.sha256(ascii(fields).encode()).digest()[:8]
+        fields = self._run_id, spec.window, spec.sealed_attempt or spec.attempt
+        window_id = hashlib.sha256(ascii(fields).encode()).digest()[:_WINDOW_ID_BYTES]
+        return window_id + checksum.to_bytes(4, "little")
 
     def record_gradient(self, request: ForwardRequest, pass_id: bytes, gradient: memoryview) -> None:
-        """Raise `DataError` if other code has sealed the window with another `gradient`."""
-        checksum, offset = (
-            compute_checksum(split_bytes(gradient)),
-            request.spec.window % SLOT_COUNT * _SLOT.size,
-        )
-        try:
-            descriptor = os.open(self._path, os.O_RDWR | os.O_CREAT, 0o600)
-        except FileNotFoundError:  # The state directory was deleted. The next record restores it.
-            return
-        try:
-            if request.spec.sealed_attempt:
-                slot = os.pread(descriptor, _SLOT.size, offset).ljust(_SLOT.size, b"\0")
-                version, sealed_id, code_hash, sealed_checksum = _SLOT.unpack(slot)
-                is_other_code = (version, sealed_id) == (
-                    FORMAT_VERSION,
-                    pass_id,
-                ) and code_hash != self._code_hash
-                if is_other_code and sealed_checksum != checksum:
+        """Raise `DataError` if other code may have sealed the window with another `gradient`."""
+        spec, checksum = request.spec, compute_checksum(split_bytes(gradient))
+        offset = spec.window % SLOT_COUNT * _SLOT.size
+        if spec.sealed_attempt:
+            version, sealed_id, code_hash, sealed_checksum = _SLOT.unpack(self._read_slot(offset))
+            if version == FORMAT_VERSION and sealed_id.startswith(pass_id[:_WINDOW_ID_BYTES]):
+                # With other activation gradients, the leader does not read the sum.
+                if sealed_id == pass_id and code_hash != self._code_hash and sealed_checksum != checksum:
                     raise DataError(
                         "a change of the Task's code or limits gives another weight gradient for a window "
                         "whose sum may have been read; undo the change, or run `gpsl run accept-loss`"
                     )
+                return
+            if spec.has_changed_task:
+                raise DataError(
+                    "the Task's code or limits have changed since a window's sum may have been read, and "
+                    f"its state file {SEALED_GRADIENTS_FILE_NAME!r} lacks the checksum of that window's "
+                    "weight gradient; restore the file, or run `gpsl run accept-loss`"
+                )
+        try:
+            descriptor = os.open(self._path, os.O_WRONLY | os.O_CREAT, 0o600)
+        except FileNotFoundError:  # The state directory was deleted. The next record restores it.
+            return
+        try:
             os.pwrite(descriptor, _SLOT.pack(FORMAT_VERSION, pass_id, self._code_hash, checksum), offset)
         finally:
             os.close(descriptor)
+
+    def _read_slot(self, offset: int) -> bytes:
+        with contextlib.suppress(FileNotFoundError), self._path.open("rb") as file:
+            if len(slot := os.pread(file.fileno(), _SLOT.size, offset)) == _SLOT.size:
+                return slot
+        return bytes(_SLOT.size)

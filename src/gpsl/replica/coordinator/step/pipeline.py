@@ -460,6 +460,7 @@ class Pipeline:
             digest,
             plan.trains_client,
             seal.attempt if seal else 0,
+            seal is not None and self._run.has_changed_task_since(seal),
         )
         window = Window(
             spec,

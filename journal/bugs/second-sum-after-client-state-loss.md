@@ -1,0 +1,17 @@
+# A client that had lost its state gave a second sum after a code change
+
+Case `second_sum_after_client_state_loss`, also with `--power-loss`, found by the independent history check.
+
+**Symptom.** An error paused the run after a window's sum was read. The operator edited the client half's backward pass, and a client restarted without `sealed-gradients`. The two sums differed by one exact input.
+
+**Cause.** A client accepted any repetition for which it had no checksum. A repetition with other activation gradients also overwrote the checksum.
+
+**Fix.** The leader marks a repetition if the code or the limits have changed since its seal (`WindowSpec.has_changed_task`). A client without the checksum refuses only such a window, and the status names the file. No repetition overwrites a checksum.
+
+Syncing the file, or moving it to the records, was rejected: neither survives the loss of both directories, a sync delays every commit, and the records go to an auditor.
+
+**Test.** tests/client/test_sealed_gradients.py, tests/ledger/test_seal_matching.py, and `test_only_a_repetition_reports_a_changed_task_to_its_clients` in tests/simulations/cluster/test_seals.py.
+
+**Cost.** One byte in each forward request. If the Task changes while a window is sealed and a client lacks the checksum, training waits for `accept-loss` even after a harmless edit. That includes a window that a client served with 0.5.0.
+
+**Limits.** A client that still runs 0.5.0 has no check. If one attempt has repeated a backward pass with other rows, and a power loss keeps only the first checksum, the client takes the repetition for one that the leader refuses. That was not reproduced.
