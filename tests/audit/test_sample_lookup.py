@@ -221,7 +221,7 @@ def test_records_from_a_backup_make_the_use_unknown(tmp_path, is_restored, has_l
         run.cluster.applied_index = 1  # It orders the runs.
         run = RecordedRun([32, 32], 8, previous=run).commit_windows(1)
         run.write_files(tmp_path)
-    open_announced_worker(tmp_path, run).record_past_use(wire.PastUse(run.cluster.find_last_used_windows(0)))
+    open_announced_worker(tmp_path, run).record_past_use(wire.PastUse(run.cluster.find_last_uses(0)))
     assert ("use is unknown" in look_up_unused_index(tmp_path)) == is_restored
 
 
@@ -238,6 +238,28 @@ def test_only_a_run_with_the_client_needs_its_records(tmp_path, case):
     assert ("use is unknown" in look_up_unused_index(tmp_path)) == (case == "lost run")
 
 
+def test_record_of_a_discarded_attempt_does_not_replace_the_committed_one(tmp_path):
+    run = RecordedRun([32], 8, window_steps=1).commit_windows(2)
+    run.load_window()
+    run.write_files(tmp_path)
+    run.attempt += 1
+    run.commit_windows(1)
+    open_announced_worker(tmp_path, run).record_past_use(wire.PastUse(run.cluster.find_last_uses(0)))
+    assert "use is unknown" in look_up_unused_index(tmp_path)
+
+
+@pytest.mark.parametrize("lost_fraction", [0, 0.3, 0.7, 1])
+def test_upload_records_from_a_backup_are_marked_as_incomplete(tmp_path, lost_fraction):
+    run = build_stored_run(epochs=2)
+    del run.uploads[0][round((1 - lost_fraction) * 2 / 3 * len(run.uploads[0])) if lost_fraction else 10**6 :]
+    run.write_files(tmp_path)
+    for name in ("clinic-0", "clinic-3", "clinic-4"):
+        use = wire.PastUse(run.cluster.find_last_uses(run.names.index(name)))
+        open_announced_worker(tmp_path, run, name).record_past_use(use)
+        lookup = find_sample_uses("0", tmp_path, tmp_path / "records" / name)
+        assert bool(lookup.incomplete_runs) == (name == "clinic-0" and lost_fraction > 0)
+
+
 def test_client_that_was_offline_at_the_end_of_a_run_learns_of_its_use_in_the_next(tmp_path):
     def look_up_states():
         lookups = (
@@ -252,7 +274,7 @@ def test_client_that_was_offline_at_the_end_of_a_run_learns_of_its_use_in_the_ne
     second = RecordedRun(first.sample_counts, 32, previous=first)
     for _ in range(2):
         open_announced_worker(tmp_path, second).record_past_use(
-            wire.PastUse({}, second.cluster.final_progress[0])
+            wire.PastUse([], second.cluster.final_progress[0])
         )
     assert look_up_states() == {"trained"}
     assert len(list(first.get_run_directory(tmp_path, 0).glob("progress-*"))) == 1

@@ -207,7 +207,10 @@ def _search_run(
     used_windows = read_used_windows(directory)  # A running client marks a window after it has recorded it.
     files = list(read_sample_records(directory))  # A running client writes each link before its records.
     records = [record for _, file_records in files for record in file_records]
-    if used_windows - {record.window for record in records} or (directory / LOST_RECORDS_NAME).exists():
+    if (
+        used_windows - {(record.window, record.attempt) for record in records}
+        or (directory / LOST_RECORDS_NAME).exists()
+    ):
         incomplete_runs.append(str(directory))
     path, has_head = directory / CHAIN_FILE_NAME, (directory / HEAD_NAME).exists()
     link_count, attempt_starts, damage_offset = _read_history(directory)

@@ -6,11 +6,17 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
-from gpsl.client.records import RecordWriter, list_record_files, write_used_window
-from gpsl.client.upload_records import PROGRESS_FILE_PREFIX, ProgressRecord, read_progress_records
+from gpsl.client.records import LOST_RECORDS_NAME, RecordWriter, write_used_window
+from gpsl.client.upload_records import (
+    PROGRESS_FILE_PREFIX,
+    ProgressRecord,
+    read_progress_records,
+    read_upload_records,
+)
 from gpsl.errors import GpslError
 from gpsl.ledger.commands import FinalProgress
 from gpsl.protocol.client_messages import PastUse
+from gpsl.sampling.permutation import INDEX_DTYPE
 
 logger = logging.getLogger(__name__)
 
@@ -28,9 +34,12 @@ class PastUseRecorder:
         if self._is_recorded:
             return
         try:
-            for run_id, window in reversed(use.windows.items()):
-                if (run_directory := self._directory / run_id.hex()).is_dir():
-                    write_used_window(run_directory, window)
+            for last_use in use.last_uses:
+                if (run_directory := self._directory / last_use.run_id.hex()).is_dir():
+                    if last_use.window:
+                        write_used_window(run_directory, *last_use.window)
+                    if last_use.rank:
+                        _check_upload_records(run_directory, *last_use.rank)
             if use.final_progress:
                 self._append_final_progress(use.final_progress)
             self._is_recorded = True
@@ -50,9 +59,24 @@ class PastUseRecorder:
             final.void_positions,
         )
         last_records = [replace(last, link_count=0) for last in read_progress_records(run_directory)[-1:]]
-        if list_record_files(run_directory) and record not in last_records:
+        if run_directory.is_dir() and record not in last_records:
             writer = RecordWriter(
                 run_directory, self._client_name, final.batch_size, True, PROGRESS_FILE_PREFIX
             )
             writer.append_record(record)
             writer.close_file()
+
+
+def _check_upload_records(run_directory: Path, epoch: int, rank: int) -> None:
+    """Mark the records as incomplete unless they reach `rank` of `epoch`.
+
+    A lookup cannot decide that, because a client without the records uploads the rank's chunk again.
+    """
+    if (path := run_directory / f"used-rank-{epoch}-{rank}").exists():
+        return
+    has_rank = any(
+        record.epoch == epoch and record.first_rank + len(record.indices) // INDEX_DTYPE.itemsize > rank
+        for _, records in read_upload_records(run_directory)
+        for record in records
+    )
+    (path if has_rank else run_directory / LOST_RECORDS_NAME).touch()

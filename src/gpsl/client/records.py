@@ -8,8 +8,9 @@ A records directory has one subdirectory for each run, named by the run id in he
 - `uploads-NNNNNN`: see `gpsl.client.upload_records`.
 - `previous-run-ID`: an empty file that names the run before this one in the ledger, if any.
 - `last-training-run-ID`: the same for the last earlier training run with this client. ID is empty for none.
-- `lost-records`: an empty file, if the directory was created after the client had served this run.
-- `used-window-WINDOW`: an empty file for a committed window of which the leader says that it has a record.
+- `lost-records`: an empty file, if the client has noticed that it lacks records of this run.
+- `used-window-WINDOW-ATTEMPT`: an empty file for a committed window, which must have a record.
+- `used-rank-EPOCH-RANK`: an empty file for a committed row whose upload record the client has found.
 - `gradient-windows`, of 0.3.0 only: ignored.
 - `withdrawal-STEP-PLANNED_STEPS-ATTEMPT`: an empty file for each received `InvalidatedWindowRange`.
 
@@ -229,14 +230,15 @@ def read_required_run_ids(run_directory: Path) -> list[str]:
     return list(filter(None, run_ids)) if run_ids else read_previous_run_ids(run_directory)
 
 
-def write_used_window(run_directory: Path, window: int) -> None:
-    if not (path := run_directory / f"used-window-{window}").exists():
+def write_used_window(run_directory: Path, window: int, attempt: int) -> None:
+    if not (path := run_directory / f"used-window-{window}-{attempt}").exists():
         path.touch()
 
 
-def read_used_windows(run_directory: Path) -> set[int]:
-    matches = (re.fullmatch(r"used-window-(\d+)", path.name) for path in run_directory.iterdir())
-    return {int(match[1]) for match in matches if match}
+def read_used_windows(run_directory: Path) -> set[tuple[int, int]]:
+    """Return each window with its attempt."""
+    matches = (re.fullmatch(r"used-window-(\d+)-(\d+)", path.name) for path in run_directory.iterdir())
+    return {(int(match[1]), int(match[2])) for match in matches if match}
 
 
 def write_invalidated_range(run_directory: Path, invalidated_range: InvalidatedWindowRange) -> None:

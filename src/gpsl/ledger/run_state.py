@@ -153,8 +153,10 @@ class RunState(msgspec.Struct):
     """By client, those of the unreadable and the discarded samples of each epoch."""
     replaced_positions: dict[int, list[commands.PositionRange]] = {}
     """By client, the heads that a run's last step has used of sample lists which a continuation replaced."""
-    last_used_windows: dict[int, int] = {}
-    """By client, the last committed window with its samples, unless the row store supplied it."""
+    last_used_windows: dict[int, tuple[int, int]] = {}
+    """By client, the last committed window with a `ForwardRequest` for it, and that window's attempt."""
+    last_used_ranks: dict[int, tuple[int, int]] = {}
+    """By client, the epoch of its last committed row from the row store, and a lower bound of its rank."""
 
     @property
     def first_unsealed_window(self) -> int:

@@ -56,7 +56,8 @@ class PastRun(msgspec.Struct, frozen=True):
     samples_digest: bytes = b""
     """As in `RunState`."""
     has_initial_weights: bool = True
-    last_used_windows: dict[int, int] = {}
+    last_used_windows: dict[int, tuple[int, int]] = {}
+    last_used_ranks: dict[int, tuple[int, int]] = {}
 
 
 class ClusterState(msgspec.Struct):
@@ -156,16 +157,16 @@ class ClusterState(msgspec.Struct):
             c: past.run_id for past in runs if not past.settings.is_evaluation for c in past.max_sample_counts
         }
 
-    def find_last_used_windows(self, client: int) -> dict[bytes, int]:
-        """Return the `last_used_windows` of `client` by run id, for the last two runs that have one."""
+    def find_last_uses(self, client: int) -> list[commands.LastUse]:
+        """Return those of `client` in the last two runs that have used its samples, the latest first."""
         assert self.run
-        runs: list[PastRun | RunState] = [
-            *sorted(self.past_runs, key=lambda past: past.first_log_index),
-            self.run,
-        ]
-        return dict(
-            [(r.run_id, r.last_used_windows[client]) for r in runs if client in r.last_used_windows][-2:]
+        past_runs = sorted(self.past_runs, key=lambda past: -past.first_log_index)
+        runs: list[PastRun | RunState] = [self.run, *past_runs]
+        uses = (
+            commands.LastUse(run.run_id, run.last_used_windows.get(client), run.last_used_ranks.get(client))
+            for run in runs
         )
+        return [use for use in uses if use.window or use.rank][:2]
 
     def list_extensible_runs(self) -> list[RunState]:
         """Return the runs with a chain to which later entries may append."""
@@ -510,6 +511,7 @@ def summarize_run(run: RunState) -> PastRun:
         samples_digest=run.samples_digest,
         has_initial_weights=run.initial_weights_digest is not None,
         last_used_windows=dict(run.last_used_windows),
+        last_used_ranks=dict(run.last_used_ranks),
     )
 
 

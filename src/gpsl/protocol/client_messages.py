@@ -12,7 +12,7 @@ import msgspec
 from msgspec import Meta
 
 from gpsl.consensus.replica_set import ReplicaSet
-from gpsl.ledger.commands import Allocation, FinalProgress, InvalidatedWindowRange, PositionRange
+from gpsl.ledger.commands import Allocation, FinalProgress, InvalidatedWindowRange, LastUse, PositionRange
 from gpsl.ledger.layout import Layout
 from gpsl.protocol.chain_messages import MAX_CHAIN_HEADS, ChainHead, ChainProof, HistoryRequest
 from gpsl.protocol.fixed_point import GradientFormat
@@ -567,8 +567,7 @@ class RowsWithdrawn(Message, tag="RowsWithdrawn"):
 class PastUse(Message, tag="PastUse"):
     """What the ledger says of the client's samples, for its lookups. Sent in each new session."""
 
-    windows: dict[bytes, int]
-    """By run id, the last committed window for which the client has answered a `ForwardRequest`."""
+    last_uses: list[LastUse]
     final_progress: FinalProgress | None = None
 
 

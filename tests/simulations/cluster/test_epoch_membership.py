@@ -182,9 +182,9 @@ def test_each_session_repeats_all_withdrawals_of_its_client(monkeypatch):
 
 def test_new_session_names_the_last_window_with_the_clients_samples(monkeypatch):
     reports = []
-    monkeypatch.setattr(HashWorker, "record_past_use", lambda _, use: reports.append(use.windows))
+    monkeypatch.setattr(HashWorker, "record_past_use", lambda _, use: reports.append(use.last_uses))
     run_with_triggers((match_command(commands.DrawBlock, epoch=1), lambda _, clients: clients[2].start()))
-    assert [len(windows) for windows in reports] == [1]
+    assert [len(uses) for uses in reports] == [1] and reports[0][0].window
 
 
 def test_client_whose_dataset_was_empty_enters_when_its_data_is_back():

@@ -85,7 +85,13 @@ from gpsl.ledger.commands.roster import (
     RevokeCertificates,
     RevokeClient,
 )
-from gpsl.ledger.commands.stored_rows import FinalProgress, InvalidateRows, PositionRange, PositionSet
+from gpsl.ledger.commands.stored_rows import (
+    FinalProgress,
+    InvalidateRows,
+    LastUse,
+    PositionRange,
+    PositionSet,
+)
 from gpsl.ledger.commands.windows import (
     CommitWindow,
     DiscardSealedWindows,
@@ -128,6 +134,7 @@ __all__ = [
     "InvalidCommandError",
     "InvalidateRows",
     "InvalidatedWindowRange",
+    "LastUse",
     "LeadSummary",
     "OpenEpoch",
     "PauseRun",

@@ -22,6 +22,14 @@ class PositionSet(msgspec.Struct, frozen=True, array_like=True):
     """As uint32."""
 
 
+class LastUse(msgspec.Struct, frozen=True, array_like=True):
+    """What a client's records of a run must have. See `RunState.last_used_windows` and `last_used_ranks`."""
+
+    run_id: bytes
+    window: tuple[int, int] | None
+    rank: tuple[int, int] | None
+
+
 class FinalProgress(msgspec.Struct, frozen=True, array_like=True):
     """A client's last `RowProgress` in an earlier run, which it may have missed while it was offline."""
 

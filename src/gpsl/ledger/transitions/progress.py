@@ -44,7 +44,10 @@ def commit_window(run: RunState, command: commands.CommitWindow, payload: bytes)
     assert digest_samples(selection) == command.samples_digest, "a window uses the logged slots"
     confirm_returns(run, selection)
     if command.row_checksum is None:
-        run.last_used_windows.update(dict.fromkeys(np.unique(selection.clients).tolist(), command.window))
+        clients = np.unique(selection.clients).tolist()
+        run.last_used_windows.update(dict.fromkeys(clients, (command.window, command.attempt)))
+    elif not pending_epoch:  # A boundary step has positions of two epochs.
+        _record_used_ranks(run, selection)
 
     is_checkpoint = run.passes_checkpoint(run.step_count + command.step_count)
     released = [] if run.latest_checkpoint in run.checkpoints[-1:] else [run.state_digest]
@@ -67,6 +70,18 @@ def commit_window(run: RunState, command: commands.CommitWindow, payload: bytes)
         run.checkpoints.append(run.latest_checkpoint)
         released += expire_checkpoints(run, command.evaluated_step)
     return Effects(tuple(released), _extend_chain(run, command.attempt, payload))
+
+
+def _record_used_ranks(run: RunState, selection: Selection) -> None:
+    """The head of an epoch raises a sample's position above its rank by at most `head_count`."""
+    assert run.epoch
+    positions = np.full(len(run.epoch.allocations), -1)
+    positions[selection.clients] = selection.positions  # Any position of each client is a lower bound.
+    for client, (position, allocation) in enumerate(
+        zip(positions.tolist(), run.epoch.allocations, strict=True)
+    ):
+        if position >= 0 and allocation:
+            run.last_used_ranks[client] = run.epoch.index, position - allocation.head_count
 
 
 def _is_window_exact(run: RunState, step_count: int) -> bool:

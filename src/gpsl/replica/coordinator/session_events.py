@@ -83,6 +83,7 @@ def _open_session(leader: RunLeader, gateway: int, event: local.SessionOpened) -
     has_new_key = leader.sessions.record_masking_key(client, event.masking_key)
     if has_new_key and _has_masks_in_flight(leader, client):
         leader.discard_speculation()
+    _send_past_use(leader, client)  # New uploads would hide that the client has lost earlier records.
     leader.changes.send_invalidated_range(client)
     leader.membership.presence.handle_session_opened(client)
     # A client reconnects after each refusal, and so might never finish a slow inventory.
@@ -93,7 +94,6 @@ def _open_session(leader: RunLeader, gateway: int, event: local.SessionOpened) -
     leader.prefetcher.handle_session_opened(client)
     leader.lookahead.handle_session_opened(client)
     leader.rechecks.send_progress(client)
-    _send_past_use(leader, client)
     if leader.pipeline:
         leader.pipeline.requests.repeat_requests(client)
         leader.changes.seals.repeat_requests(client, leader.pipeline)
@@ -184,8 +184,8 @@ def _handle_client_event(leader: RunLeader, client: int, event: wire.ClientEvent
 
 def _send_past_use(leader: RunLeader, client: int) -> None:
     state = leader.proposer.committed
-    windows, final = state.find_last_used_windows(client), state.final_progress.get(client)
+    uses, final = state.find_last_uses(client), state.final_progress.get(client)
     if final:
         final = replace(final, void_positions=limit_void_positions(final.void_positions or []))
-    if windows or final:
-        leader.sessions.send_request(client, wire.PastUse(windows, final))
+    if uses or final:
+        leader.sessions.send_request(client, wire.PastUse(uses, final))
