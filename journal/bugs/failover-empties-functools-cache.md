@@ -21,4 +21,7 @@ Calling the function again to compare would repeat its side effects in the insta
 ## A later change in place
 
 Case `cached_tensor`, found by a review of the manual. The state kept a result's first checksum, which a new leader's first result matched, so a cached counter silently began again.
-A result is now hashed again when one of its tensors has another version. Test: tests/replica/trainer/test_late_state.py. Cost: one hash for each such change, and a cached tensor that only counts for a log now pauses a new leader too.
+A result is now hashed again when one of its tensors has another version. Test: tests/replica/trainer/test_late_state.py. Cost: one hash for each such change.
+
+That paused a new leader for a counter that is only logged, as an independent test found (`cached_log_counter_pauses_after_failover`).
+A result is no longer compared if every statement that depends on it is its own update, a local assignment or a log call.

@@ -6,7 +6,10 @@ Case `lambda_hook`. A lead from reading the code, reproduced on real processes.
 
 **Cause.** A lambda counted as having no result if it named `update`, `append`, `print` or a logger's method anywhere.
 
-**Fix.** Each value that the lambda can return must be None, its own argument, or the result of such a call. A function of that name that the lambda can reach must return only None.
+**Fix.** Each value that the lambda can return must be None, its own unchanged argument, or the result of a call for which the same holds (`hook_results.py`).
+A callee without source code is accepted by its name, such as `print` or `append`.
+
+**Failed attempt.** Accepting only callees with such a name paused hooks that call `logger.error`, a logger's wrapper or a procedure of the Task. An independent test found it: `logging_lambda_hook_pauses_run`.
 
 **Test.** `test_lambda_that_returns_another_gradient_is_no_log` in tests/replica/trainer/test_shared_methods.py.
 

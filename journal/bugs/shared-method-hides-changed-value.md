@@ -6,15 +6,18 @@ Case `shared_helper_method_hides_schedule`, found by an independent comparison o
 
 **Cause.** A value that the client half's code assigns or increments counted as its own cache or log. The clients' check covers only the writes that their passes make.
 
-**Fix.** `optional_writes.py` finds the names whose every write depends on a caller's argument: under a condition on parameters alone, one of which has a false default, or as an update by a parameter whose default is 0.
-The leader watches such a name if the step's own code names the function.
+**Fix.** `optional_writes.py` finds the names whose every write depends on a caller's argument: an assignment or an in-place operation under a condition on parameters and flags, or an update by a parameter whose default is 0.
+The leader watches such a name if the step's own code names the function, and if `value_flow.py` finds a path from it to a result or an argument of the client half.
 
 **Rejected.** Counting every function that a step calls as the step's code. A lazy getter or a meter that both sides call would pause the run.
 
-**Failed attempt.** Counting a condition on any parameter paused a run whose halves share a logger with `if is_logged: self.step += 1`.
+Comparing the client half's outputs before and after the change would be exact, but the leader has no inputs for that half.
 
-**Limit.** A write under any other condition looks like a cache or a log, and stays unwatched.
+**Failed attempts.** Watching such a name after any read paused a run whose halves share a logger. Requiring a parameter with a false default did not separate the two kinds.
+An independent test found both faults: `shared_logger_with_optional_step_pauses_run` and `shared_method_variants_hide_schedule`. 0.5.0 had paused the latter's `fill_`.
 
-**Test.** tests/replica/trainer/test_shared_methods.py.
+**Limit.** A write under any other condition looks like a cache or a log, and stays unwatched. The flow is by names, so a logged attribute that shares its name with one that the output reads is watched too.
+
+**Test.** tests/replica/trainer/test_shared_methods.py, tests/model/test_value_flow.py.
 
 **Cost.** One more scan of the client half's functions in a process. Not measured.

@@ -117,9 +117,26 @@ class DatasetStateTask(CountingTask):
         return loss * self.samples[0]
 
 
+class RefilledSamples(Dataset):
+    def __init__(self):
+        self.load_count, self.rows = 0, None
+
+    def __getitem__(self, index):
+        if self.load_count % 7 == 0:
+            self.rows = torch.arange(1.0, 8.0)
+        self.load_count += 1
+        return self.rows[self.load_count % 7]
+
+
+class RefillCounterTask(DatasetStateTask):
+    def __init__(self):
+        super().__init__()
+        self.samples = RefilledSamples()
+
+
 @OTHER_RESULT
 @pytest.mark.parametrize(
-    "task_class", [LibraryStateTask, ChangedResultTask, LargeCacheTask, DatasetStateTask]
+    "task_class", [LibraryStateTask, ChangedResultTask, LargeCacheTask, DatasetStateTask, RefillCounterTask]
 )
 def test_failover_restores_late_state_or_pauses_the_run(monkeypatch, task_class):
     def reset_process():

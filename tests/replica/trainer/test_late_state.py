@@ -1,10 +1,13 @@
 """State that first changes after the leader's check, in a cached tensor or in a dataset's `__getitem__`."""
 
 import functools
+import io
+import logging
 
+import numpy as np
 import pytest
 import torch
-from torch.utils.data import Dataset
+from torch.utils.data import ConcatDataset, Dataset, Subset, TensorDataset
 
 from tests.replica.trainer.test_trainer import (
     STEP_COUNT,
@@ -14,6 +17,8 @@ from tests.replica.trainer.test_trainer import (
 )
 from tests.training.reference import assert_weights_close
 from tests.training.test_late_changes import CountingTask, assert_same_weights, build_run
+
+logger = logging.getLogger(__name__)
 
 
 @functools.cache
@@ -88,3 +93,122 @@ class DatasetTask(CountingTask):
 @pytest.mark.parametrize("dataset_class", [CyclingSamples, LastSampleCache])
 def test_failover_restores_a_counter_of_getitem_but_not_the_index_of_its_cache(dataset_class):
     assert_same_weights(DatasetTask, dataset=dataset_class.__name__)
+
+
+class LoggingCounter(TensorDataset):
+    def __init__(self):
+        super().__init__(torch.ones(1))
+        self.load_count, self.transform = np.int64(0), torch.sqrt
+
+    def __getitem__(self, index):
+        self.load_count += 1
+        logger.debug("load %d", self.load_count)
+        item = {}
+        item["value"] = super().__getitem__(index)[0] * int(self.load_count)
+        if self.load_count > 2:
+            return self.transform(item["value"])
+        return item["value"]
+
+
+class CounterBesideCache(LastSampleCache):
+    load_count = 0
+
+    def __getitem__(self, index):
+        self.load_count += 1
+        return super().__getitem__(index) * self.load_count
+
+
+def load_shard(buffer, shard_index):
+    buffer[:] = 2 + shard_index
+
+
+class FunctionShard(Dataset):
+    def __init__(self):
+        self.shard_index, self.buffer = -1, np.zeros(4, "uint8")
+
+    def __getitem__(self, index):
+        if index // 4 != self.shard_index:
+            self.shard_index = index // 4
+            load_shard(self.buffer, self.shard_index)
+        return float(self.buffer[index % 4])
+
+
+class StreamShard(FunctionShard):
+    first_index = -4
+
+    def __getitem__(self, index):
+        while self.shard_index < index // 4:
+            self.shard_index += 1
+            self.first_index += 4
+            byte_count = io.BytesIO(b"1234").readinto(self.buffer)
+            assert byte_count == 4
+        return self.buffer[index - self.first_index] / 25
+
+
+class FirstLoadShard(FunctionShard):
+    load_count = 0
+
+    def __getitem__(self, index):
+        self.load_count += 1
+        if self.load_count > 1:
+            return float(self.buffer[index])
+        load_shard(self.buffer, 0)
+        return float(self.buffer[index])
+
+
+LATE_DATASETS = {
+    "logging counter": LoggingCounter,
+    "counter beside a cache": CounterBesideCache,
+    "subset": lambda: Subset(CyclingSamples(), [0]),
+    "concatenation": lambda: ConcatDataset([Subset(CyclingSamples(), [0])]),
+    "shard that a function loads": FunctionShard,
+    "shard that readinto loads": StreamShard,
+    "shard of the first load": FirstLoadShard,
+}
+
+
+class LateDatasetTask(CountingTask):
+    def __init__(self):
+        super().__init__()
+        self.samples = LATE_DATASETS[self.config["dataset"]]()
+
+    def change_loss(self, loss):
+        return loss * self.samples[0]
+
+
+@pytest.mark.parametrize("dataset_name", LATE_DATASETS)
+def test_dataset_that_only_late_steps_read_continues_after_a_failover(dataset_name):
+    expected = build_run(LateDatasetTask, dataset=dataset_name).train_windows()
+    run = build_run(LateDatasetTask, dataset=dataset_name)
+    assert_weights_close(run.train_windows(before_window=restart_process_late), expected, 0)
+
+
+class LoggedTotalTask(CountingTask):
+    def change_loss(self, loss):
+        total = get_total()
+        total += 1
+        get_total().add_(loss.item())
+        if total > 2:
+            logger.info("total: %s", total.item())
+        return loss
+
+
+class ConditionalTotalTask(CountingTask):
+    def change_loss(self, loss):
+        if get_total().add_(1) > 6:
+            loss = loss * 2
+        return loss
+
+
+def test_cached_tensor_that_is_only_logged_does_not_pause_the_new_leader():
+    get_total.cache_clear()
+    expected = build_run(LoggedTotalTask).train_windows()
+    get_total.cache_clear()
+    run = build_run(LoggedTotalTask)
+    assert_weights_close(run.train_windows(before_window=restart_process_late), expected, 0)
+
+
+def test_cached_tensor_that_selects_a_branch_pauses_the_new_leader():
+    get_total.cache_clear()
+    with pytest.raises(TrainerFailedError, match="get_total has another result"):
+        build_run(ConditionalTotalTask).train_windows(before_window=restart_process_late)

@@ -1,5 +1,8 @@
 """A method or a hook that looks like the client half's own cache or log can still carry a step's change."""
 
+import logging
+import sys
+
 import pytest
 import torch
 from torch import nn
@@ -11,6 +14,7 @@ from tests.training.test_late_changes import build_run
 
 CHANGE_STEP = 10
 global_step = 0
+logger = logging.getLogger(__name__)
 
 
 class Schedule:
@@ -60,6 +64,70 @@ class OptionalGlobal(Schedule):
         if step:
             global_step = step
         return 1 + global_step
+
+
+class NegativeDefault(Schedule):
+    def get_factor(self, step=-1):
+        if step >= 0:
+            self.step = step
+        return 1 + self.step
+
+
+class ConditionalExpression(Schedule):
+    def get_factor(self, step=None):
+        self.step = self.step if step is None else step
+        return 1 + self.step
+
+
+class OptionalFill(Schedule):
+    def __init__(self):
+        self.current_step = torch.zeros(())
+
+    def get_factor(self, step=None):
+        if step is not None:
+            self.current_step.fill_(step)
+        return 1 + self.current_step
+
+
+class IndirectRead(Schedule):
+    def store_factor(self, value):
+        self.state["factor"] = 1 + value
+
+    def get_factor(self, step=None):
+        self.step = step or self.step
+        if step is None:
+            self.store_factor(self.step)
+            return self.state["factor"]
+
+
+class BranchRead(Schedule):
+    def get_factor(self, step=None):
+        if step is not None:
+            self.step = step
+        if self.step < CHANGE_STEP:
+            print("warm-up")
+            return 1
+        return 2
+
+
+class StepLogger(Schedule):
+    def get_factor(self, step=None):
+        if step is not None:
+            self.step = 0.9 * self.step + 0.1 * step
+        if self.step > 1:
+            message = f"step {self.step}"
+            logger.info(message)
+        return 1
+
+
+class SumLogger(Schedule):
+    sum = 0
+
+    def get_factor(self, step=None):
+        if step is not None:
+            self.sum += step
+        print(self.sum)
+        return torch.ones(1).sum()
 
 
 class LazyTable(Schedule):
@@ -119,7 +187,19 @@ class SharedMethodTask(ConfigurableTask):
 
 @pytest.mark.parametrize(
     "schedule_class",
-    [OptionalAssignment, OptionalIncrement, EarlyReturn, ZeroDefault, OptionalEntry, OptionalGlobal],
+    [
+        OptionalAssignment,
+        OptionalIncrement,
+        EarlyReturn,
+        ZeroDefault,
+        OptionalEntry,
+        OptionalGlobal,
+        NegativeDefault,
+        ConditionalExpression,
+        OptionalFill,
+        IndirectRead,
+        BranchRead,
+    ],
 )
 def test_write_that_only_the_steps_argument_selects_pauses_the_run(monkeypatch, schedule_class):
     monkeypatch.setitem(globals(), "global_step", 0)
@@ -129,7 +209,9 @@ def test_write_that_only_the_steps_argument_selects_pauses_the_run(monkeypatch, 
     assert run.completed_steps == CHANGE_STEP - 1
 
 
-@pytest.mark.parametrize("schedule_class", [LazyTable, GrowingTable, ScratchValue, CallLogger])
+@pytest.mark.parametrize(
+    "schedule_class", [LazyTable, GrowingTable, ScratchValue, CallLogger, StepLogger, SumLogger]
+)
 def test_cache_or_log_that_a_step_fills_through_a_shared_method_is_accepted(schedule_class):
     first, second = (build_run(SharedMethodTask, schedule=schedule_class.__name__) for _ in range(2))
     assert_weights_close(first.train_windows(before_window=fail_over), second.train_windows(), 0)
@@ -149,11 +231,37 @@ class Meter:
         print(value * self.factor)
 
 
+class LoggerWrapper:
+    def info(self, *arguments):
+        return logger.info(*arguments)
+
+
+def report_factor(factor):
+    print(factor)
+
+
+def print_and_return(gradient, factor):
+    print(factor)
+    return gradient
+
+
+def scale_in_place(gradient, factor):
+    gradient.mul_(factor)
+
+
+logger_wrapper = LoggerWrapper()
 RESULT_HOOKS = {
+    "in place": lambda task: lambda gradient: scale_in_place(gradient, task.scaler.factor),
+    "other argument": lambda task: lambda gradient: print_and_return(gradient * task.scaler.factor, 1),
     "update": lambda task: lambda gradient: task.scaler.update(gradient),
     "print": lambda task: lambda gradient: print(end="") or gradient * task.scaler.factor,
 }
 LOG_HOOKS = {
+    "error": lambda task: lambda g: logger.error("NaN") if g.isnan().any() else print(task.scaler.factor),
+    "flush": lambda task: lambda gradient: print(task.scaler.factor) or sys.stdout.flush(),
+    "wrapper": lambda task: lambda gradient: logger_wrapper.info("%s", task.scaler.factor),
+    "procedure": lambda task: lambda gradient: report_factor(task.scaler.factor),
+    "returned argument": lambda task: lambda gradient: print_and_return(gradient, task.scaler.factor),
     "meter": lambda task: lambda gradient: task.meter.update(gradient.norm()),
     "condition": lambda task: lambda gradient: print(task.scaler.factor) if task.step_count % 2 else None,
     "identity": lambda task: lambda gradient: print(task.scaler.factor) or gradient,

@@ -1,20 +1,16 @@
 """Recognizes code through which a changing value cannot affect training. Unrecognized code stays checked."""
 
 import ast
-import contextlib
 import inspect
 import itertools
 import types
 from collections.abc import Iterable, Mapping, Set
 from pathlib import PurePath
 
-from gpsl.model.checks.hidden_state import parse_functions, returns_only_none
+from gpsl.model.checks.hidden_state import parse_functions
 from gpsl.model.checks.name_uses import list_bytecode_uses
+from gpsl.model.checks.value_flow import LOG_WRITER_NAMES, Statement, ValueFlow, get_name, get_root
 
-LOG_WRITER_NAMES = frozenset(
-    {"print", "write", "debug", "info", "warn", "warning", "add_scalar", "add_scalars", "add_histogram"}
-)
-_LOG_FUNCTION_NAMES = LOG_WRITER_NAMES | {"append", "update", "__setitem__"}
 _OVERWRITING_NAMES = ("fill_", "zero_", "copy_", "fill")
 _SEEDED_GENERATOR_NAMES = ("default_rng", "RandomState", "Random")
 _EFFECT_FREE_STATEMENTS = (ast.FunctionDef, ast.If, ast.Assign, ast.Assert, ast.Raise, ast.Return, ast.Pass)
@@ -26,45 +22,8 @@ def writes_only_logs(code: types.CodeType) -> bool:
     return bool(nodes) and not any(map(_has_side_effect, nodes))
 
 
-def list_returned_log_calls(code: types.CodeType) -> Set[str] | None:
-    """Return the names of the log functions whose result the lambda `code` returns.
-
-    Return None if it can return anything but those results, None, or its own argument.
-    """
-    if not (functions := parse_functions(code.co_filename).get(code.co_firstlineno)):
-        return _LOG_FUNCTION_NAMES.intersection(code.co_names) or (set() if returns_only_none(code) else None)
-    for function in functions:  # One line may have several.
-        if isinstance(function, ast.Lambda):
-            parameter_names = {x.arg for x in ast.walk(function.args) if isinstance(x, ast.arg)}
-            results = _list_results(function.body)
-            names = {_get_name(x.func) for x in results if isinstance(x, ast.Call)}
-            is_own_source = parameter_names <= set(code.co_varnames) and names <= set(code.co_names)
-            has_other_result = any(
-                not (isinstance(x, ast.Call) or ast.unparse(x) in {"None", *parameter_names}) for x in results
-            )
-            is_log = bool(names or _LOG_FUNCTION_NAMES.intersection(code.co_names))
-            if is_own_source and is_log and names <= _LOG_FUNCTION_NAMES and not has_other_result:
-                return names
-    return set() if returns_only_none(code) else None
-
-
-def _list_results(node: ast.expr) -> list[ast.expr]:
-    """Return the expressions whose value `node` may have."""
-    match node:
-        case ast.IfExp(_, first, second):
-            return [*_list_results(first), *_list_results(second)]
-        case ast.BoolOp(ast.Or(), values):
-            return [result for value in values for result in _list_results(value)]
-        case ast.BoolOp(_, [*_, last]):  # An earlier operand is the result only if it is false.
-            return _list_results(last)
-        case ast.Subscript(ast.Tuple(items) | ast.List(items), index):
-            with contextlib.suppress(ValueError, TypeError, IndexError):
-                return _list_results(items[ast.literal_eval(index)])
-    return [node]
-
-
 def is_result_unread(names: Set[str], codes: Set[types.CodeType]) -> bool:
-    """Return whether `codes` only overwrite or update the result of the function that has `names`."""
+    """Return whether `codes` only overwrite, update or log the result of the function that has `names`."""
     nodes = _list_nodes(code for code in codes if not names.isdisjoint(list_bytecode_uses(code)))
     references = {node for node in nodes if _get_name(node) in names}
     writes: set[ast.AST] = set()
@@ -86,7 +45,37 @@ def is_result_unread(names: Set[str], codes: Set[types.CodeType]) -> bool:
                 ) if owner == alias and method in _OVERWRITING_NAMES:
                     if [_get_name(x) for x in ast.walk(statement)].count(alias) == 1:
                         writes.add(function)
-    return bool(references) and references <= writes
+    return bool(references) and (references <= writes or _is_result_only_logged(names, codes))
+
+
+def _is_result_only_logged(names: Set[str], codes: Set[types.CodeType]) -> bool:
+    flow = ValueFlow(codes)
+    statements = flow.find_dependents(names).statements
+    own_keys: set[object] = set(names)
+    for statement in statements:
+        match statement.node:
+            case ast.Assign([ast.Name() as alias], ast.Call(function)) if get_name(function) in names:
+                own_keys.add(flow.get_key(alias, statement.function))
+    return bool(statements) and all(_only_logs_or_updates(flow, x, own_keys) for x in statements)
+
+
+def _only_logs_or_updates(flow: ValueFlow, statement: Statement, own_keys: Set[object]) -> bool:
+    """Return whether `statement` changes only local variables, logs and the values that have `own_keys`."""
+    stored_nodes = statement.list_stored_nodes()
+    for node in stored_nodes:
+        is_variable = isinstance(node, ast.Name) and isinstance(node.ctx, ast.Store)
+        is_binding = is_variable and isinstance(statement.node, ast.Assign)
+        key = flow.get_key(get_root(node), statement.function)
+        is_own = key in own_keys or (isinstance(node, ast.Call) and get_name(node.func) in own_keys)
+        if not (is_own or (is_binding and not isinstance(key, str))):
+            return False
+    match statement.node:
+        case ast.Expr(ast.Call(function)):
+            is_update = isinstance(function, ast.Attribute) and function.value in stored_nodes
+            return is_update or get_name(function) in LOG_WRITER_NAMES
+        case ast.If():
+            return not any(isinstance(x, ast.Return | ast.Raise) for x in ast.walk(statement.node))
+    return isinstance(statement.node, ast.Assign | ast.AugAssign)
 
 
 def is_image_cache(name: str, method: types.FunctionType, changing_names: Set[str]) -> bool:
@@ -112,7 +101,7 @@ def is_image_cache(name: str, method: types.FunctionType, changing_names: Set[st
                 has_lookup |= _get_name(cache) == name
             case ast.Call(function, [ast.Name()]) if _get_name(function) in _SEEDED_GENERATOR_NAMES:
                 seeded_names.update(ast.walk(function))
-            case ast.Call(function) if _get_name(_get_root(function)) == receiver:
+            case ast.Call(function) if _get_name(get_root(function)) == receiver:
                 return False
             case ast.Name() | ast.Attribute() if "rand" in _get_name(node).lower():
                 if node not in seeded_names:
@@ -126,7 +115,7 @@ def _is_pil_call(value: ast.expr, nodes: list[ast.AST], variables: Mapping[str, 
     """`value` may be a local variable, which `nodes` assign."""
     name = _get_name(value)
     sources = [x.value for x in nodes if isinstance(x, ast.Assign) and _get_name(x.targets[0]) == name]
-    roots = map(_get_root, sources if isinstance(value, ast.Name) and sources else [value])
+    roots = map(get_root, sources if isinstance(value, ast.Name) and sources else [value])
     modules = (variables.get(_get_name(root)) for root in roots)
     return all(inspect.ismodule(x) and x.__name__.partition(".")[0] == "PIL" for x in modules)
 
@@ -137,7 +126,7 @@ def _writes_other_objects(node: ast.AST) -> bool:
         case ast.Call(ast.Attribute(_, method)) if method.endswith("_") or method == "load_state_dict":
             return True
         case ast.AugAssign(target) | ast.Assign([ast.Attribute() | ast.Subscript() as target]):
-            return _get_name(_get_root(target)) != "self"
+            return _get_name(get_root(target)) != "self"
     return False
 
 
@@ -158,13 +147,6 @@ def _has_side_effect(node: ast.AST) -> bool:
 def _list_nodes(codes: Iterable[types.CodeType]) -> list[ast.AST]:
     functions = (x for code in codes for x in parse_functions(code.co_filename).get(code.co_firstlineno, ()))
     return [node for function in functions for node in ast.walk(function)]
-
-
-def _get_root(node: ast.expr) -> ast.expr:
-    """Return the `a` of `a.b(c)[d]`."""
-    while isinstance(node, ast.Attribute | ast.Subscript | ast.Call):
-        node = node.func if isinstance(node, ast.Call) else node.value
-    return node
 
 
 def _get_name(node: ast.AST) -> str:

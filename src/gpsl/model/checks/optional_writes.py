@@ -11,6 +11,7 @@ from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 
 from gpsl.model.checks.hidden_state import parse_functions
+from gpsl.model.checks.value_flow import Statement, get_name
 
 _SELECTOR_NODE_TYPES = (
     *(ast.Constant, ast.Compare, ast.BoolOp, ast.UnaryOp),
@@ -50,10 +51,11 @@ class _WriteScanner:
             *zip(arguments.kwonlyargs, arguments.kw_defaults, strict=True),
         )
         constants = {x.arg: default.value for x, default in defaults if isinstance(default, ast.Constant)}
-        self._false_default_names = {name for name, value in constants.items() if not value}
         self._zero_default_names = {name for name, value in constants.items() if value == 0}
         declarations = (x for x in ast.walk(function) if isinstance(x, ast.Global | ast.Nonlocal))
         self._variable_names = {name for x in declarations for name in x.names}
+        self._function = function
+        self._written_names = self._list_written_names(function.body)
 
     def iterate_writes(self, body: Sequence[ast.stmt], is_optional: bool) -> Iterator[tuple[str, bool]]:
         """A write under any other condition may fill a cache, so it is not optional."""
@@ -69,11 +71,17 @@ class _WriteScanner:
                     return
                 case ast.With(_, inner_body):
                     yield from self.iterate_writes(inner_body, is_optional)
-                case ast.Assign(_, value) | ast.AugAssign(_, _, value):
+                case ast.Assign([target], value) if self._selects_former_value(target, value):
+                    yield from ((name, True) for name in self._list_written_names([statement]))
+                case (
+                    ast.Assign(_, value)
+                    | ast.AugAssign(_, _, value)
+                    | ast.AnnAssign(_, _, ast.expr() as value)
+                    | ast.Expr(value)
+                ):
                     names = self._list_written_names([statement])
                     is_update = isinstance(statement, ast.AugAssign) or any(
-                        _get_name(node) in names and not isinstance(node, ast.Name)
-                        for node in ast.walk(value)
+                        get_name(node) in names and not isinstance(node, ast.Name) for node in ast.walk(value)
                     )
                     operands = (x.id for x in ast.walk(value) if isinstance(x, ast.Name))
                     is_neutral = is_update and not self._zero_default_names.isdisjoint(operands)
@@ -87,10 +95,22 @@ class _WriteScanner:
         common_names = {name for name, _ in first} & {name for name, _ in second}
         return ((name, is_optional and name not in common_names) for name, is_optional in (*first, *second))
 
+    def _selects_former_value(self, target: ast.expr, value: ast.expr) -> bool:
+        match value:
+            case ast.IfExp(test, first, second):
+                return self._is_selector(test) and ast.unparse(target) in map(ast.unparse, (first, second))
+            case ast.BoolOp(ast.Or(), [test, last]):
+                return self._is_selector(test) and ast.unparse(target) == ast.unparse(last)
+        return False
+
     def _is_selector(self, test: ast.expr) -> bool:
-        """Without a false default, the client half probably passes the argument too, as for a log."""
-        names = (node.id for node in ast.walk(test) if isinstance(node, ast.Name))
-        return not self._false_default_names.isdisjoint(names) and all(
+        """Return whether `test` depends only on parameters, and on flags that the function does not write."""
+        if isinstance(test, ast.BoolOp):
+            flags = [
+                x for x in test.values if isinstance(x, ast.Attribute) and x.attr not in self._written_names
+            ]
+            return flags != test.values and all(x in flags or self._is_selector(x) for x in test.values)
+        return all(
             node.id in self._parameter_names
             if isinstance(node, ast.Name)
             else isinstance(node, _SELECTOR_NODE_TYPES)
@@ -99,13 +119,7 @@ class _WriteScanner:
 
     def _list_written_names(self, body: Sequence[ast.stmt]) -> set[str]:
         nodes = (node for statement in body for node in ast.walk(statement))
-        targets = (node for node in nodes if isinstance(getattr(node, "ctx", None), ast.Store))
-        names = (_get_name(x) for x in targets if not isinstance(x, ast.Name) or x.id in self._variable_names)
+        statements = (Statement(node, self._function) for node in nodes if isinstance(node, ast.stmt))
+        targets = (node for statement in statements for node in statement.list_stored_nodes())
+        names = (get_name(x) for x in targets if not isinstance(x, ast.Name) or x.id in self._variable_names)
         return set(filter(None, names))
-
-
-def _get_name(node: ast.AST) -> str:
-    match node:
-        case ast.Name(name) | ast.Attribute(_, name) | ast.Subscript(_, ast.Constant(str(name))):
-            return name
-    return ""

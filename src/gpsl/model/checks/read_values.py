@@ -5,15 +5,14 @@ that the trainer's code makes to any other value that those layers read would no
 
 The server half may share a helper or a hook with the client half, so that code can run in the trainer too.
 Its counters, logs and caches are therefore not watched. The clients check that they affect no output.
-That check misses a write that only the server side's argument selects, so such a value is watched.
+That check misses a write that only the server side's argument selects, so such a value is watched if it
+can reach the client half's result.
 """
 
 import contextlib
 import enum
 import functools
-import inspect
 import types
-import weakref
 from collections import deque
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from typing import Any, Self
@@ -22,7 +21,7 @@ import numpy as np
 import torch
 from torch import nn
 
-from gpsl.model.checks.code_patterns import list_returned_log_calls, writes_only_logs
+from gpsl.model.checks.code_patterns import writes_only_logs
 from gpsl.model.checks.code_search import (
     HOOK_NAMES,
     CodeSearch,
@@ -30,9 +29,10 @@ from gpsl.model.checks.code_search import (
     list_items,
     list_used_names,
 )
-from gpsl.model.checks.hidden_state import is_procedure, returns_only_none
+from gpsl.model.checks.hook_results import has_result
 from gpsl.model.checks.name_uses import ANY_KEY, Use
 from gpsl.model.checks.optional_writes import find_optional_writes
+from gpsl.model.checks.value_flow import ValueFlow
 from gpsl.model.object_kinds import MAX_SEARCHED_ITEMS, is_helper_class, is_process_local, list_slot_names
 from gpsl.protocol.checksum import compute_checksum, split_bytes
 
@@ -46,8 +46,6 @@ _CONTAINER_TYPES = (dict, list, tuple, set, frozenset, deque)
 _ARRAY_TYPES = (torch.Tensor, np.ndarray, bytearray)
 _STEP_METHOD_NAMES = ("compute_loss", "build_optimizer", "build_client_optimizer", "build_scheduler")
 _GRADIENT_HOOK_NAMES = ("_backward_hooks", "_post_accumulate_grad_hooks")
-_lambda_results = weakref.WeakKeyDictionary[object, bool]()
-"""By lambda, the result of `has_result`. Its search is too slow for every step."""
 
 
 class ReadValues:
@@ -120,7 +118,10 @@ class ReadValues:
         if self._server_model is None:  # Its builder may run the client half, to infer a shape.
             return set()
         writes = find_optional_writes(self._search.codes)
-        return {name for name, writer_names in writes.items() if not writer_names.isdisjoint(self._step_uses)}
+        names = [
+            name for name, writer_names in writes.items() if not writer_names.isdisjoint(self._step_uses)
+        ]
+        return set(filter(ValueFlow(self._search.codes).can_affect_result, names)) if names else set()
 
     def _list_watched_uses(self, namespace: SearchedNamespace) -> dict[str, int]:
         uses = self._search.list_uses(namespace.scopes)
@@ -171,7 +172,7 @@ class ReadValues:
         """Yield `value`, or those of its entries that the code names, unless it is a log or a cache."""
         path, kind = f"{prefix}.{name}", type(value)
         if name in self._optional_names and not is_library:
-            use &= ~(Use.ASSIGNMENT | Use.ACCUMULATION)
+            use &= ~Use.WRITE
         if use & ~Use.ANY_ITEM == Use.CONTENT and kind in (bool, int, float):
             yield path, value
             return
@@ -317,22 +318,6 @@ def list_gradient_hooks(model: nn.Module) -> list[object]:
         getattr(parameter, name) for parameter in model.parameters() for name in _GRADIENT_HOOK_NAMES
     )
     return [hook for registry in registries if registry for hook in registry.values()]
-
-
-def has_result(task: object, hook: Any) -> bool:
-    """Return False for a hook that only observes, such as one for a log."""
-    if isinstance(hook, functools.partial | types.MethodType):
-        return has_result(task, hook.func if isinstance(hook, functools.partial) else hook.__func__)
-    function = inspect.unwrap(hook if inspect.isfunction(hook) else type(hook).__call__)
-    if getattr(function, "__name__", "") != "<lambda>":
-        return not is_procedure(function)
-    if function not in _lambda_results:  # It returns the result of its call, such as `append` or `update`.
-        names = list_returned_log_calls(function.__code__)
-        _lambda_results[function] = names is None or any(
-            code.co_name in names and not returns_only_none(code)
-            for code in CodeSearch(task, {}, [function]).codes
-        )
-    return _lambda_results[function]
 
 
 def _is_log_hook(task: object, hook: object) -> bool:

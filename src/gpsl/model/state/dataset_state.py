@@ -2,7 +2,6 @@
 
 import types
 from collections import deque
-from collections.abc import Mapping
 from typing import Any
 
 from torch.utils.data import Dataset
@@ -11,6 +10,7 @@ from gpsl.model.checks.code_patterns import is_image_cache
 from gpsl.model.checks.code_search import CodeSearch
 from gpsl.model.checks.name_uses import Use, list_bytecode_uses, list_name_uses
 from gpsl.model.object_kinds import DATASET_STATE_NAMES, is_user_module, list_slot_names
+from gpsl.model.state.load_counters import register_load_counters
 
 
 def register_dataset_state(step_code: CodeSearch, task_class: type) -> None:
@@ -20,8 +20,8 @@ def register_dataset_state(step_code: CodeSearch, task_class: type) -> None:
         kind: Any = owner if isinstance(owner, type) else type(owner)
         if Dataset not in kind.__mro__:
             continue
-        if owner is not kind and (names := _list_load_counters(kind, namespace.values, task_class)):
-            DATASET_STATE_NAMES.setdefault(kind, set()).update(names)
+        if owner is not kind:
+            register_load_counters(owner, step_code.task)
         for name, use in step_code.list_uses(namespace.scopes).items():
             value = namespace.values.get(name)
             is_empty = isinstance(value, list | dict | set | deque) and not value
@@ -30,26 +30,6 @@ def register_dataset_state(step_code: CodeSearch, task_class: type) -> None:
             can_change = (use & Use.WRITE or is_empty or is_helper) and not is_method
             if can_change and not _is_constant_cache(step_code, kind, name):
                 DATASET_STATE_NAMES.setdefault(kind, set()).add(name)
-
-
-def _list_load_counters(kind: type, attributes: Mapping[str, object], task_class: type) -> set[str]:
-    """Return the attributes that `__getitem__` and its methods write, if all of them are numbers.
-
-    Beside any other attribute, a number may describe a cache of samples, which is not restored.
-    """
-    method_names, written_names = ["__getitem__"], set[str]()
-    for method_name in method_names:  # The list grows during the iteration.
-        members = (vars(cls).get(method_name) for cls in kind.__mro__ if cls is not Dataset)
-        for method in (member for member in members if isinstance(member, types.FunctionType)):
-            if not is_user_module(method.__module__, task_class):
-                return set()
-            for (scope, name), use in list_name_uses(method.__code__).items():
-                if use & Use.WRITE:
-                    written_names.add(name if scope == "receiver" else "")
-                elif scope == "receiver" and name not in method_names:
-                    method_names.append(name)
-    values = (attributes.get(name, getattr(kind, name, None)) for name in written_names)
-    return written_names if all(type(value) in (int, float) for value in values) else set()
 
 
 def _is_constant_cache(step_code: CodeSearch, kind: type, name: str) -> bool:

@@ -10,7 +10,8 @@ import torch
 from torch import nn
 
 from gpsl.errors import TaskError
-from gpsl.model.checks.read_values import ReadValues, has_result, list_gradient_hooks
+from gpsl.model.checks.hook_results import has_result
+from gpsl.model.checks.read_values import ReadValues, list_gradient_hooks
 from gpsl.model.randomness import seed_generators
 from gpsl.model.splitting.cut_search import isolate_state
 from gpsl.model.splitting.model_part import ModelPart, list_model_parts
