@@ -7,7 +7,7 @@ Case `lambda_hook`. A lead from reading the code, reproduced on real processes.
 **Cause.** A lambda counted as having no result if it named `update`, `append`, `print` or a logger's method anywhere.
 
 **Fix.** Each value that the lambda can return must be None, its own unchanged argument, or the result of a call for which the same holds (`hook_results.py`).
-A callee without source code is accepted by its name, such as `print` or `append`.
+A callee without source code is accepted by its name, such as `print` or `append`. Callees are resolved by name, so a `dict.update` has a result if the lambda also reaches an own `update` that returns one.
 
 **Failed attempt.** Accepting only callees with such a name paused hooks that call `logger.error`, a logger's wrapper or a procedure of the Task. An independent test found it: `logging_lambda_hook_pauses_run`.
 

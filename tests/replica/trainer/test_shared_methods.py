@@ -257,6 +257,7 @@ RESULT_HOOKS = {
     "print": lambda task: lambda gradient: print(end="") or gradient * task.scaler.factor,
 }
 LOG_HOOKS = {
+    "dict": lambda task: lambda gradient: {}.update(out=gradient),
     "error": lambda task: lambda g: logger.error("NaN") if g.isnan().any() else print(task.scaler.factor),
     "flush": lambda task: lambda gradient: print(task.scaler.factor) or sys.stdout.flush(),
     "wrapper": lambda task: lambda gradient: logger_wrapper.info("%s", task.scaler.factor),

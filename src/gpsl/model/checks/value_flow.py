@@ -20,7 +20,7 @@ LOG_WRITER_NAMES = frozenset(
     | {"add_scalar", "add_scalars", "add_histogram"}
 )
 RECEIVER_NAMES = ("self", "cls")
-_TORCH_NAMES = ("torch", "nn", "F")
+_LIBRARY_NAMES = ("torch", "nn", "F", "np", "numpy")
 
 Function = ast.FunctionDef | ast.Lambda
 Key = str | tuple[Function, str]
@@ -55,9 +55,9 @@ class Statement(NamedTuple):
                     is_discarded = isinstance(self.node, ast.Expr) and self.node.value is node
                     nodes += [first] if is_discarded else []
                 case ast.Call(ast.Attribute(owner, name), arguments) if re.search("[^_]_$", name):
-                    nodes += arguments[:1] if get_name(get_root(owner)) in _TORCH_NAMES else [owner]
-                case ast.keyword("out", value):
-                    nodes.append(value)
+                    nodes += arguments[:1] if get_name(get_root(owner)) in _LIBRARY_NAMES else [owner]
+                case ast.Call(function, _, keywords) if get_name(get_root(function)) in _LIBRARY_NAMES:
+                    nodes += (x.value for x in keywords if x.arg == "out")
         return nodes
 
 
