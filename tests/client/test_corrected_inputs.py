@@ -35,6 +35,30 @@ def test_corrected_unit_of_a_skewed_column_is_accepted(tmp_path, has_ids):
     assert worker._epochs.data_by_epoch[0].allocation == allocation
 
 
+class PartlyUnreadableSamples(SkewedSamples):
+    def __init__(self, unit, unreadable_rows):
+        super().__init__(False, unit)
+        self.unreadable_rows = unreadable_rows
+
+    def __getitem__(self, index):
+        if index in self.unreadable_rows:
+            raise ValueError("corrupt")
+        return super().__getitem__(index)
+
+
+@pytest.mark.parametrize(("before", "after"), [([0], [0]), ([0, 29], [0, 29]), ([], [0]), ([0], [])])
+@pytest.mark.parametrize("is_reordered", [False, True])
+def test_corrected_unit_is_accepted_beside_unreadable_probes(tmp_path, before, after, is_reordered):
+    worker = start_worker(tmp_path, load_dataset=lambda _: PartlyUnreadableSamples(10_000, before))
+    worker._engine.departure_timeout_s = 1e6
+    [allocation] = build_allocations(worker.take_inventory(wire.InventoryRequest(1, 0, None, [])))
+    corrected = PartlyUnreadableSamples(1, after)
+    if is_reordered:
+        corrected.numbers.reverse()
+    with pytest.raises(SampleListChangedError) if is_reordered else contextlib.nullcontext():
+        start_worker(tmp_path, load_dataset=lambda _: corrected).check_allocation(allocation)
+
+
 @pytest.mark.parametrize("prefix", ["", "row-"])
 def test_reordered_rows_with_row_numbers_as_ids_are_refused(tmp_path, prefix):
     original, reordered = SkewedSamples(False, 10_000), SkewedSamples(False, 1)

@@ -1,7 +1,9 @@
 """After a loss of its state or key, a client continues with unchanged data, and repeats no sample."""
 
 import contextlib
+import errno
 import shutil
+from pathlib import Path
 from unittest.mock import Mock
 
 import msgspec
@@ -9,12 +11,14 @@ import pytest
 from torch.utils.data import ConcatDataset
 
 from gpsl.client.datasets import order_proofs
+from gpsl.client.datasets.content_probes import PROBE_COUNT
 from gpsl.client.datasets.row_fingerprints import RowFingerprints
 from gpsl.client.datasets.sample_keys import SlowDatasetError
 from gpsl.client.datasets.sample_list import SampleList, SampleListChangedError
 from gpsl.client.worker import ClientWorker
 from gpsl.model.task import ClientContext
 from gpsl.protocol.stored_rows import RowProgress, RowsInvalidated, StoredRanks
+from gpsl.sampling.permutation import build_sample_order
 from tests.cli.image_task import write_clinic
 from tests.client.test_row_uploads import SAMPLE_COUNT, ChangingSamples, start_uploader, upload_ranks
 from tests.client.test_sample_identity import NumberedSamples, get_numbers, open_epoch, request_rows
@@ -68,6 +72,63 @@ def test_damaged_record_repeats_no_sample(tmp_path, monkeypatch, offset, has_cop
         request_rows(start_table_worker(tmp_path, numbers), allocation, [50])
 
 
+def test_io_error_of_the_use_log_reads_a_complete_copy(tmp_path, monkeypatch):
+    def read_bytes(path, read_original=Path.read_bytes):
+        if "used-samples" in path.parts:
+            raise OSError(errno.EIO, "Input/output error")
+        return read_original(path)
+
+    numbers = list(range(ROW_COUNT))
+    allocation = open_epoch(worker := start_table_worker(tmp_path, numbers), 0)
+    used = get_numbers(request_rows(worker, allocation, range(50)))
+    monkeypatch.setattr(Path, "read_bytes", read_bytes)
+    assert not {*used} & {*get_numbers(request_rows(start_table_worker(tmp_path, numbers), allocation, [50]))}
+    exchange_rows(numbers, used[0], worker._epochs.build_order(allocation)[51])
+    with pytest.raises(SampleListChangedError):
+        request_rows(start_table_worker(tmp_path, numbers), allocation, [51])
+    (copy_path,) = tmp_path.glob("sample-orders/*/*.copy")
+    copy_path.write_bytes(copy_path.read_bytes()[:-1])
+    with pytest.raises(OSError, match="Input/output"):
+        worker._epochs.orders.open_use_log(allocation, is_synced=False)
+
+
+@pytest.mark.parametrize("is_removed", [True, False])
+def test_numbered_files_may_lose_or_correct_a_used_duplicate(tmp_path, is_removed):
+    class NumberedFiles(NumberedSamples):
+        def __getitem__(self, index):
+            if index in missing_rows:
+                raise FileNotFoundError
+            return super().__getitem__(index)
+
+    dataset, missing_rows = NumberedFiles(range(60)), []
+    dataset.sample_ids = [f"scan_{row:04}.npy" for row in range(60)]
+    order = build_sample_order(
+        60, (worker := start_dataset_worker(tmp_path, dataset))._engine.training.get_order_seed(), 0, 0
+    )
+    dataset.numbers[order[0]] = dataset.numbers[order[30]]
+    request_rows(worker, allocation := open_epoch(worker, 0), [0])
+    assert worker._epochs.build_order(allocation).tolist() == order.tolist()
+    if is_removed:
+        missing_rows.append(order[0])
+    else:
+        dataset.numbers[order[0]] = 100
+    assert get_numbers(request_rows(worker, allocation, [30])) == [order[30]]
+
+
+@pytest.mark.parametrize("has_ids", [True, False])
+def test_inventory_of_a_small_dataset_has_no_unsalted_hash(tmp_path, monkeypatch, has_ids):
+    monkeypatch.setattr(order_proofs, "TIMEOUT_FRACTION", float("inf"))
+    dataset = build_named_samples(range(12)) if has_ids else NumberedSamples(range(12))
+    first, second = (
+        open_epoch(start_dataset_worker(tmp_path / salt, dataset, salt.encode()), 0).content_probes[
+            PROBE_COUNT:
+        ]
+        for salt in ("first", "second")
+    )
+    assert first == second == b"" if has_ids else first[-8:] != second[-8:]
+
+
+@pytest.mark.xfail(strict=True, raises=NOT_REFUSED, reason="such ids equal those of numbered files")
 def test_file_names_that_count_the_rows_are_not_trusted(tmp_path):
     def start_numbered_worker():
         dataset = NumberedSamples(numbers)
@@ -99,7 +160,15 @@ def test_new_key_without_state_accepts_unchanged_data_despite_rounding(tmp_path,
     assert read_numbers(worker, allocation, range(5)) == expected
 
 
-@pytest.mark.parametrize(("row_count", "added_number"), [(60, 7), (60, 41), (200, 7)])
+LACKS_SALT = pytest.mark.xfail(
+    strict=True, raises=NOT_REFUSED, reason="an unsalted hash would confirm a guess"
+)
+
+
+@pytest.mark.parametrize(
+    ("row_count", "added_number"),
+    [pytest.param(60, 7, marks=LACKS_SALT), (60, 41), pytest.param(200, 7, marks=LACKS_SALT)],
+)
 def test_new_key_without_state_refuses_a_replaced_id(tmp_path, row_count, added_number):
     numbers = list(range(0, 2 * row_count, 2))
     allocation = open_epoch(start_dataset_worker(tmp_path, build_named_samples(numbers)), 0)
@@ -115,6 +184,7 @@ def test_new_key_without_state_refuses_a_replaced_id(tmp_path, row_count, added_
         request_rows(start_dataset_worker(tmp_path, dataset, b"new"), allocation, [0])
 
 
+@LACKS_SALT
 def test_new_key_without_state_refuses_an_exchange_in_a_small_table(tmp_path, monkeypatch):
     monkeypatch.setattr(order_proofs, "TIMEOUT_FRACTION", float("inf"))
     numbers = list(range(60))

@@ -98,7 +98,6 @@ def test_next_epoch_has_other_augmentations_and_changes_no_row_of_the_current_on
 def test_consecutive_requests_load_each_sample_once(tmp_path, monkeypatch):
     monkeypatch.setattr(row_uploader, "MIN_RETENTION_S", 1e6)
     worker = start_uploader(tmp_path, dataset := ChangingSamples())
-    dataset.sample_ids = [f"{2 * number}.png" for number in dataset.numbers]  # Row numbers need a use log.
     allocation = open_epoch(worker, 0)
     upload_ranks(worker, allocation, range(CHUNK_SIZE))
     dataset.load_count = 0

@@ -7,12 +7,15 @@ import random
 from types import SimpleNamespace
 
 import msgspec
+import numpy as np
 import pytest
 import torch
 
 from gpsl.client.connection.runner import ComputeResources
 from gpsl.client.datasets import read_failures
 from gpsl.client.datasets.interruption import HoursEndedError
+from gpsl.client.datasets.row_reader import RowReader
+from gpsl.client.validation.split_listing import list_split, open_reader
 from gpsl.errors import DataError
 from gpsl.protocol import client_messages as wire
 from tests.client.test_load_reports import BlockedHost
@@ -109,6 +112,60 @@ def test_bad_sector_delays_the_inventory_briefly_with_the_timeout_of_a_row_store
     dataset = FailingSamples(range(100))
     dataset.failing_rows, worker._engine.departure_timeout_s = [41], 86_400
     assert retry_request(clock, lambda: open_epoch(worker, 0)) and clock.now <= 100
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a validation sample may be its copy")
+def test_bad_sector_of_a_training_sample_without_ids_blocks_no_evaluation(tmp_path, clock):
+    dataset, source = FailingSamples(range(100)), start_worker(tmp_path)._source
+    dataset.failing_rows = [41]
+    assert retry_request(clock, lambda: list_split(source, dataset, NumberedSamples(range(100, 120))))
+
+
+@pytest.mark.parametrize("duration_s", [200, 1000])
+def test_io_error_hides_no_copy_of_a_training_sample_from_validation(tmp_path, clock, duration_s):
+    dataset, validation = FailingSamples(range(100)), NumberedSamples([41, *range(100, 120)])
+    dataset.failing_rows = [41]
+    worker = start_worker(
+        tmp_path, load_dataset=lambda _: dataset, load_validation_dataset=lambda _: validation
+    )
+    while clock.now < duration_s:
+        with pytest.raises(DataError):
+            list_split(worker._source, dataset, validation)
+        with contextlib.suppress(DataError):  # An order proof shares the hashes, and may omit the row.
+            worker._source.open_fingerprints(open_reader(worker._source, dataset)).compute_input_keys()
+        clock.now += 50
+    dataset.failing_rows = ()
+    assert list_split(worker._source, dataset, validation).is_overlapping.nonzero()[0].tolist() == [0]
+
+
+@pytest.mark.parametrize(
+    ("earlier_rows", "earlier_duration_s", "gap_s"),
+    [(range(100), 1000, 0), (range(100), 1, 1000), ([41], 1, 1000)],
+)
+def test_earlier_io_error_does_not_count_for_a_later_one(
+    tmp_path, clock, earlier_rows, earlier_duration_s, gap_s
+):
+    dataset = FailingSamples(range(100))
+    reader, rows = RowReader(dataset, start_worker(tmp_path)._engine), np.array([41])
+    dataset.failing_rows = earlier_rows
+    while clock.now < earlier_duration_s:
+        assert get_load_error_type(reader, rows) is OSError
+        clock.now += 50
+    clock.now += gap_s
+    dataset.failing_rows, deadline = [41], clock.now + reader.engine.departure_timeout_s
+    while clock.now < deadline - 50:
+        assert get_load_error_type(reader, rows) is OSError
+        clock.now += 50
+    for delay_s in (0, 50, 10_000):  # The next epoch does not wait again.
+        clock.now += delay_s
+        error_type = get_load_error_type(reader, rows)
+    assert error_type is read_failures.BadSectorError
+
+
+def get_load_error_type(reader, rows):
+    with pytest.raises(OSError) as caught:
+        reader.load_rows(rows, "probe")
+    return caught.type
 
 
 def test_outage_of_all_samples_drops_none_however_long(tmp_path, clock):

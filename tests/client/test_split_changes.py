@@ -252,7 +252,7 @@ def test_equal_samples_can_leave_validation_while_others_enter_training(tmp_path
 def test_replacing_the_oldest_samples_loads_few_others(tmp_path, monkeypatch):
     def split_files(numbers):
         samples = NumberedSamples(numbers)
-        samples.sample_ids = [f"{2 * number}.png" for number in numbers]  # Row numbers would require a proof.
+        samples.sample_ids = [f"{number}.png" for number in numbers]  # Row numbers would require a proof.
         return gpsl.split_dataset(samples, 0.2)
 
     clinic = Clinic(tmp_path)

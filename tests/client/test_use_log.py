@@ -212,8 +212,7 @@ def test_corrected_input_and_label_are_no_reordering(tmp_path):
             (text, True)
             for text in ("{}", "row-{:04}", "{}_train", "{}@site-3", "{:.1f}", "{}0", "({}, 2)", "a.csv:{}")
         ),
-        *((text, True) for text in ("{}.png", "img_{:04}.JPEG", "{}.nii.gz")),
-        *((text, False) for text in ("{}0.png", "img_{:04}5.JPEG", "{}0.nii.gz", "1.2.840.{0}.{0}.1")),
+        *((text, False) for text in ("{}.png", "img_{:04}.JPEG", "{}.nii.gz", "1.2.840.{0}.{0}.1")),
     ],
 )
 def test_row_numbers_are_recognized_below_wrappers(tmp_path, id_format, has_log):

@@ -6,6 +6,7 @@ scale do not affect it, and it tells nothing useful about the sample.
 
 import contextlib
 import functools
+import itertools
 import statistics
 import time
 from typing import Any, NamedTuple
@@ -20,6 +21,7 @@ from gpsl.client.passes.inputs import check_finite, iterate_tensors, measure_mag
 from gpsl.sampling.draws import Array
 
 PROBE_COUNT = 8
+MIN_COLUMN_PROBE_COUNT = 6
 MIN_LABEL_PROBE_COUNT = 64
 MAX_LABEL_PROBE_COUNT = 4096
 MAX_LABEL_PROBE_BYTES = 8 * 2**20
@@ -42,17 +44,13 @@ class ContentProbes(NamedTuple):
     label_magnitude: float
     """The median of the samples' largest nonzero floating-point labels, which a rare value cannot raise."""
     column_values: bytes
-    """See `_project_standardized_columns`."""
-
-
-def list_probed_rows(samples: SampleList) -> Array:
-    count = min(samples.sample_count, PROBE_COUNT)
-    return samples.get_rows(np.linspace(0, samples.sample_count - 1, count, dtype=int))
+    """See `_create_column_probes`."""
 
 
 def probe_content(loader: SampleLoader, samples: SampleList) -> ContentProbes:
-    rows, values, magnitude = list_probed_rows(samples), [], 0.0
-    label_magnitudes, input_rows = [], []
+    indices = np.linspace(0, samples.sample_count - 1, min(samples.sample_count, PROBE_COUNT), dtype=int)
+    rows, values, magnitude = samples.get_rows(indices), list[int](), 0.0
+    label_magnitudes, inputs_by_probe = [], {}
     with loader.prefetch_rows(rows):
         for row in rows:
             try:
@@ -60,7 +58,7 @@ def probe_content(loader: SampleLoader, samples: SampleList) -> ContentProbes:
             except Exception:  # Training reports the sample when it reaches it.
                 values.append(UNREADABLE)
             else:
-                input_rows.append(_select_values(inputs))
+                inputs_by_probe[len(values)] = _select_values(inputs)
                 values.append(_project_inputs(inputs))
                 magnitude = max(magnitude, measure_magnitude(inputs))
                 if labels.is_floating_point():  # An integer may be the index of any class.
@@ -72,7 +70,7 @@ def probe_content(loader: SampleLoader, samples: SampleList) -> ContentProbes:
         np.array(values, np.int8).tobytes(),
         float(f"{magnitude:.2g}"),
         label_magnitude,
-        _project_standardized_columns(input_rows),
+        _create_column_probes(inputs_by_probe),
     )
 
 
@@ -105,6 +103,17 @@ def count_changed_probes(first: bytes, second: bytes) -> tuple[int, int]:
     return sum(differences), len(differences)
 
 
+def match_column_probes(first: bytes, second: bytes) -> bool:
+    """Return whether two `ContentProbes.column_values` agree on all probes of one group."""
+    first_groups, second_groups = (
+        np.frombuffer(probes, np.int8).reshape(-1, PROBE_COUNT) for probes in (first, second)
+    )
+    return any(
+        np.array_equal(a == UNREADABLE, b == UNREADABLE) and not count_changed_probes(bytes(a), bytes(b))[0]
+        for a, b in itertools.product(first_groups, second_groups)
+    )
+
+
 def _probe_nonzero_labels(loader: SampleLoader, samples: SampleList) -> list[float]:
     """A label of 0 is the same in every unit. Return no magnitude if there are too few for a median."""
     indices = np.array(draw_rows(range(samples.sample_count), MAX_LABEL_PROBE_COUNT))
@@ -127,16 +136,27 @@ def _load_readable_batches(loader: SampleLoader, rows: Array) -> list[tuple[Any,
     return [batch for row in single_rows for batch in _load_readable_batches(loader, row)]
 
 
-def _project_standardized_columns(input_rows: list[Array]) -> bytes:
+def _create_column_probes(inputs_by_probe: dict[int, Array]) -> bytes:
+    """Return a group of probes for all readable inputs, and one without each, which may become unreadable."""
+    return b"".join(
+        _project_standardized_columns({i: row for i, row in inputs_by_probe.items() if i != omitted_index})
+        for omitted_index in (None, *inputs_by_probe)
+    )
+
+
+def _project_standardized_columns(inputs_by_probe: dict[int, Array]) -> bytes:
     """Return probes that no change of a column's unit affects, or b"" unless all inputs have one size."""
-    if len(input_rows) < PROBE_COUNT or len(set(map(len, input_rows))) > 1:
+    input_rows = list(inputs_by_probe.values())
+    if len(input_rows) < MIN_COLUMN_PROBE_COUNT or len(set(map(len, input_rows))) > 1:
         return b""
     table = np.stack(input_rows)
     if not (table := table[:, np.ptp(table, axis=0) > 0]).size:
         return b""
     table = (table - table.mean(axis=0)) / table.std(axis=0)
     projections = table @ _draw_direction()[: table.shape[1]] / np.sqrt(table.shape[1])
-    return bytes(np.rint(UNITS_PER_DEVIATION * projections).clip(-127, 127).astype(np.int8))
+    probes = np.full(PROBE_COUNT, UNREADABLE, np.int8)
+    probes[list(inputs_by_probe)] = np.rint(UNITS_PER_DEVIATION * projections).clip(-127, 127)
+    return probes.tobytes()
 
 
 def _select_values(inputs: Any) -> Array:

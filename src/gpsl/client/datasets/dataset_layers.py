@@ -2,7 +2,6 @@
 
 import contextlib
 import copy
-import itertools
 import re
 from collections import Counter
 from collections.abc import Iterable, Iterator, Sized
@@ -98,32 +97,6 @@ def has_row_numbers_as_ids(dataset: Any, sample_ids: Iterable[object]) -> bool:
     """Return whether `sample_ids`, or the ids of a base dataset, count rows instead of naming samples."""
     base_ids = (getattr(base, "sample_ids", None) for base in iterate_base_datasets(dataset))
     return any(ids is not None and _are_row_numbers(ids) for ids in (sample_ids, *base_ids))
-
-
-def has_numbered_file_names(dataset: Any, sample_ids: Iterable[object]) -> bool:
-    """Return whether ids such as `7.png` count the rows. Those of an `ImageDataset` are real file names."""
-    bases = list(iterate_base_datasets(dataset))
-    own_bases = [base for base in bases if not _reads_image_files(base)]
-    id_lists = [getattr(base, "sample_ids", None) for base in own_bases]
-    if len(own_bases) == len(bases):
-        id_lists.append(sample_ids)
-    return any(ids is not None and _are_counting_rows(ids) for ids in id_lists)
-
-
-def _reads_image_files(base: Any) -> bool:
-    """Return whether `base` is an `ImageDataset`, or holds one."""
-    values = [base, *getattr(base, "__dict__", {}).values()]
-    datasets = (inner for value in values for inner in iterate_base_datasets(value))
-    return any(getattr(type(dataset), "reports_pixels", False) for dataset in datasets)
-
-
-def _are_counting_rows(ids: Iterable[object]) -> bool:
-    """Return whether the first of `ids` differ only in one number, which increases by 1 in each row."""
-    patterns_by_id = [
-        {(text[: m.start()], int(m[0]) - row, text[m.end() :]) for m in re.finditer(r"\d+", text)}
-        for row, text in enumerate(map(str, itertools.islice(ids, COMPARED_ID_COUNT)))
-    ]
-    return len(patterns_by_id) > 1 and bool(set.intersection(*patterns_by_id))
 
 
 def _are_row_numbers(ids: Iterable[object]) -> bool:

@@ -26,15 +26,10 @@ from msgspec.structs import replace
 from torch.utils.data import Dataset
 
 from gpsl.client.datasets.content_probes import count_changed_probes, is_other_content, probe_content
-from gpsl.client.datasets.dataset_layers import (
-    copy_wrappers,
-    has_numbered_file_names,
-    has_row_numbers_as_ids,
-)
+from gpsl.client.datasets.dataset_layers import copy_wrappers, has_row_numbers_as_ids
 from gpsl.client.datasets.dataset_matching import DatasetMatcher
 from gpsl.client.datasets.dataset_parts import DatasetParts, find_dataset_parts
 from gpsl.client.datasets.dataset_source import DatasetSource
-from gpsl.client.datasets.id_proofs import has_other_ids
 from gpsl.client.datasets.row_reader import RowReader
 from gpsl.client.datasets.sample_list import (
     MISSING_ROW,
@@ -411,7 +406,7 @@ class OpenEpochs:
                 is_replaced = not self.orders.has_same_columns(allocation, column_probes)
             if lacks_salt and not is_replaced:  # Another id shifts only the indices between two ids.
                 changed_count, _ = count_changed_probes(allocation.content_probes, content_probes)
-                is_replaced = changed_count > 0 or has_other_ids(data.loader, samples, allocation)
+                is_replaced = changed_count > 0
             if is_replaced:
                 raise SampleListChangedError("the samples are not those that were committed for this epoch")
         if not is_inventoried and data.checked_list_id != list_id:
@@ -519,4 +514,4 @@ def needs_use_log(dataset: Dataset[Any], ids: Sequence[str] | None) -> bool:
     """Return whether a client loads each sample of `dataset` a second time, to log its fingerprint."""
     if getattr(dataset, "has_fixed_order", False):
         return False
-    return ids is None or has_row_numbers_as_ids(dataset, ids) or has_numbered_file_names(dataset, ids)
+    return ids is None or has_row_numbers_as_ids(dataset, ids)

@@ -25,6 +25,7 @@ from gpsl.client.datasets.content_probes import PROBE_COUNT
 from gpsl.client.datasets.dataset_parts import PartProbes
 from gpsl.client.datasets.row_fingerprints import RowFingerprints
 from gpsl.client.datasets.sample_keys import UNREADABLE_KEY, SlowDatasetError
+from gpsl.client.datasets.sample_list import MIN_IDS_FOR_CHECK_BYTE
 from gpsl.client.datasets.sample_loader import SampleLoader
 from gpsl.client.datasets.sample_search import hash_row_inputs
 from gpsl.ledger.commands import Allocation
@@ -131,10 +132,7 @@ def _hash_fingerprints(
 
 
 def _build_proof(count: int, uses_fingerprints: bool, digest: bytes, salt: bytes) -> OrderProof:
-    """The hash of a few samples is salted, because it could confirm a guessed input.
-
-    The content probes, which replace a proof with another salt, cover all samples of so small a list.
-    """
-    key = hashlib.sha256(b"order proof" + salt * (0 < count <= PROBE_COUNT)).digest()
+    """The hash of a few samples is salted, because it could confirm a guessed input."""
+    key = hashlib.sha256(b"order proof" + salt * (0 < count < MIN_IDS_FOR_CHECK_BYTE)).digest()
     salt_id = hashlib.sha256(key).digest()[:2]
     return OrderProof(count, uses_fingerprints, salt_id, hashlib.sha256(key + digest).digest()[:8])

@@ -111,17 +111,25 @@ class RowReader:
         """Report the progress, and raise `BadSectorError` for an I/O error that has lasted."""
         engine = self.engine
         engine.on_progress()
+        failures = engine.read_failures
+        started_at = failures.read_clock()
         try:
             batch = self._load_batch(rows)
         except Exception as error:
             timeout_s = compute_failure_timeout(engine.departure_timeout_s, keys in _HASH_KEYS)
-            duration_s = engine.read_failures.record_failure(self.row_count, rows, error)
-            if duration_s < timeout_s or not self._has_readable_row():
+            duration_s = failures.record_failure(
+                self.row_count, rows, error, started_at, engine.departure_timeout_s
+            )
+            if duration_s > 0 and not self._has_readable_row():
+                failures.record_outage()
+                raise
+            if duration_s < timeout_s:
                 raise
         else:
-            engine.read_failures.record_success(self.row_count, rows)
+            failures.record_success(self.row_count, rows)
             engine.on_progress()
             return batch
+        failures.has_found_bad_sector = True
         raise BadSectorError(f"it has raised an I/O error for {duration_s:.0f} s, while other samples load")
 
     def _has_readable_row(self) -> bool:

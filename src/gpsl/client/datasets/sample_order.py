@@ -9,9 +9,13 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
-from gpsl.client.datasets.content_probes import PROBE_COUNT, count_changed_probes, probe_content
+from gpsl.client.datasets.content_probes import (
+    PROBE_COUNT,
+    count_changed_probes,
+    match_column_probes,
+    probe_content,
+)
 from gpsl.client.datasets.dataset_parts import DatasetParts, match_parts, probe_parts
-from gpsl.client.datasets.id_proofs import create_id_proof
 from gpsl.client.datasets.order_proofs import (
     OrderRecord,
     check_proof,
@@ -69,17 +73,15 @@ class SampleOrders:
     def record_inventory(
         self, dataset: LoadedDataset, samples: SampleList, allocation: Allocation, previous: Allocation | None
     ) -> bytes:
-        """Return the content probes of `allocation`, followed by an order proof or an id proof."""
+        """Return the content probes of `allocation`, followed by a proof if `dataset` needs one."""
         if not (dataset.needs_use_log or dataset.parts):
-            return allocation.content_probes + create_id_proof(dataset.loader, samples)
+            return allocation.content_probes
         probes = allocation.content_probes
         fingerprints = self._open_fingerprints(dataset.loader) if dataset.needs_use_log else None
         if (indices := _select_proved_indices(dataset, samples)) is not None:
             former = decode_proof(previous) if previous and previous.digest == samples.digest else None
             proof = create_proof(dataset.loader, samples.get_rows(indices), self._salt, fingerprints, former)
             probes += proof.encode_proof()
-        else:
-            probes += create_id_proof(dataset.loader, samples)
         allocation = replace(allocation, content_probes=probes)
         if fingerprints:
             self._create_log_file(allocation)
@@ -100,7 +102,7 @@ class SampleOrders:
     def has_same_columns(self, allocation: Allocation, column_probes: bytes) -> bool:
         """Return whether the probed inputs of `allocation` have changed only in their columns' units."""
         saved = self._get_column_file(allocation).read_value() or b""
-        return count_changed_probes(saved, column_probes) == (0, PROBE_COUNT)
+        return match_column_probes(saved, column_probes)
 
     def open_use_log(self, allocation: Allocation, is_synced: bool) -> UseLog:
         name = get_log_name(allocation)

@@ -312,14 +312,20 @@ def _group_by_input(fingerprints: Iterable[tuple[int, bytes]]) -> dict[bytes, tu
 
 def _read_entries(path: Path, copy_path: Path | None = None) -> tuple[bytearray, int]:
     """Also return the number of records that are damaged in both files. Each loses only its own entry."""
-    content, copied = memoryview(path.read_bytes() if path.exists() else b""), b""
+    copied, read_error = b"", None
     if copy_path:
         with contextlib.suppress(OSError):
             copied = copy_path.read_bytes()
+    try:
+        content = memoryview(path.read_bytes() if path.exists() else b"")
+    except OSError as error:
+        content, read_error = memoryview(bytes(path.stat().st_size)), error
     entries = bytearray()
     for start in range(0, len(content) - _RECORD_BYTES + 1, _RECORD_BYTES):
         record = slice(start, start + _RECORD_BYTES)
         entries += next(iterate_records(content[record]), b"") or next(iterate_records(copied[record]), b"")
     if lost_count := len(content) // _RECORD_BYTES - len(entries) // _ENTRY.size:
+        if read_error:  # It may be transient, so only a complete copy replaces the file.
+            raise read_error
         logger.warning("%s has %d damaged records", path, lost_count)
     return entries, lost_count
