@@ -112,6 +112,21 @@ def test_next_inventory_does_not_make_a_request_load_all_used_duplicates(tmp_pat
         assert len(loaded_indices) < 500
 
 
+@pytest.mark.xfail(strict=True, raises=SampleListChangedError, reason="it equals a move of that sample")
+def test_used_duplicate_that_becomes_unreadable_is_no_move(tmp_path):
+    class FailingSamples(NumberedSamples):
+        def __getitem__(self, index):
+            if index in unreadable_indices:
+                raise ValueError("corrupt file")
+            return super().__getitem__(index)
+
+    unreadable_indices, dataset = [], FailingSamples([7] * ROW_COUNT)
+    worker = start_worker(tmp_path, load_dataset=lambda _: dataset)
+    request_rows(worker, allocation := open_epoch(worker, 0), range(8))
+    unreadable_indices.append(worker._epochs.build_order(allocation)[7])
+    assert len(get_numbers(request_rows(worker, allocation, range(8, 16)))) == 8
+
+
 def test_departed_client_returns_only_with_the_former_order(tmp_path):
     allocation, numbers = use_half_of_an_epoch(tmp_path)
     worker = start_table_worker(tmp_path, numbers)

@@ -117,6 +117,28 @@ def test_client_whose_inputs_are_just_below_the_limit_uploads_later_epochs(magni
     assert not select_commands(records, commands.AcceptInputs)
 
 
+@pytest.mark.parametrize(
+    "magnitude",
+    [
+        5.0,
+        pytest.param(
+            50.0,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="the first limit has a margin"
+            ),
+        ),
+    ],
+)
+def test_client_with_large_valid_inputs_needs_only_one_shift(magnitude):
+    def prepare_clients(simulation):
+        simulation.clients[1].input_magnitude = magnitude
+
+    shifts = [[(0, 100)], [(100, 200), (400, 1000)], [(200, 300)]]
+    _, records = run_timetable(shifts, prepare_clients)
+    commit_times = [record.time for record in records if isinstance(record.command, commands.CommitWindow)]
+    assert max(commit_times) - records[0].time < 350
+
+
 @pytest.mark.parametrize("event", ["failover", "pause"])
 def test_continuation_keeps_the_reports_of_earlier_shifts(monkeypatch, event):
     def schedule_events(simulation):
