@@ -216,19 +216,13 @@ class ClusterState(msgspec.Struct):
         before, after = self._find_unopposed_replacements(), merged._find_unopposed_replacements()
         opposed_serials = self.find_opposed_serials(lost)
         amended_digests = {b"", *(item.entry_digest for item in merged.revocations if item.remaining_serials)}
-        readmissions, replacements = [], self.find_replacements()
-        for client, entry in enumerate(self.clients):
-            if opposed_serials.issuperset(entry.serials) and entry.revocation_digest in amended_digests:
-                serials = [entry.last_serial]
-                if entry.serials:  # The other history has revoked a predecessor of these renewals.
-                    serials += _find_predecessors(entry.serials, replacements)
-                excluded_serials = opposed_serials.union(_resolve_serials(serials, before))
-                readmissions += [
-                    (client, serial)
-                    for serial in _resolve_serials(serials, after)
-                    if serial not in excluded_serials
-                ]
-        return readmissions
+        return [
+            (client, serial)
+            for client, entry in enumerate(self.clients)
+            if opposed_serials.issuperset(entry.serials) and entry.revocation_digest in amended_digests
+            for serial in _resolve_serials([entry.last_serial], after)
+            if serial not in opposed_serials and serial not in _resolve_serials([entry.last_serial], before)
+        ]
 
     def find_opposed_serials(self, lost: list[commands.Revocation]) -> set[int]:
         """Return the renewals that `lost` voids, because another history has revoked their client."""
@@ -479,11 +473,6 @@ def _resolve_serials(serials: list[int], replacements: dict[int, list[int]]) -> 
             visited_serials.append(serial)
             stack += reversed(replacements.get(serial, []))
     return [serial for serial in visited_serials if serial not in replacements]
-
-
-def _find_predecessors(serials: list[int], replacements: dict[int, list[int]]) -> list[int]:
-    """Return the revoked serial numbers that one of `serials` has replaced, directly or indirectly."""
-    return [old for old in replacements if not set(serials).isdisjoint(_resolve_serials([old], replacements))]
 
 
 def fold_client_name(name: str) -> str:

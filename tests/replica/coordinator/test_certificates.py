@@ -153,7 +153,19 @@ def test_pending_renewal_does_not_undo_a_revocation(history, is_readmitted):
     assert 5 not in (preview := restored.state.preview_clients(report)[-1].serials)
     send_event(restored, local.RevocationsReported(report))
     assert restored.state.clients[-1].serials == preview
-    assert preview == [4] * is_readmitted
+    # No revocation of the lost history names the renewal in the backup, so its readmission is not applied.
+    assert preview == [4] * (is_readmitted and history != "renewed before the backup")
+
+
+@pytest.mark.parametrize("is_revoked_again", [False, True])
+def test_late_report_applies_no_readmission_through_a_revoked_predecessor(is_revoked_again):
+    lost = register_client(api.RevokeClient("West"), api.RegisterClients([("West", 3)]))
+    restored = register_client(
+        api.RegisterClients([("West", 4)], revokes_others=True),
+        *[api.RevokeClient("West"), api.RegisterClients([("West", 5)])] * is_revoked_again,
+    )
+    send_event(restored, local.RevocationsReported(lost.state.revocations))
+    assert 3 not in restored.state.clients[-1].serials
 
 
 @pytest.mark.parametrize("is_from_bundle", [False, True])

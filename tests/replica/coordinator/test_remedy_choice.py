@@ -5,6 +5,7 @@ from unittest.mock import MagicMock, Mock
 
 import pytest
 
+from gpsl.ledger.commands import Allocation, PositionSet
 from gpsl.protocol import client_messages as wire
 from gpsl.protocol import operator_messages as api
 from gpsl.replica.coordinator.membership.sample_reports import SampleReports
@@ -28,8 +29,10 @@ class Leader:
             **{"is_stopped": False, "is_finished": False, "sealed_windows": []} | run_fields,
             accepted_unreadable_counts={},
             max_sample_counts={0: 1000},
+            void_positions={0: []},
+            window_count=0,
+            epoch=SimpleNamespace(index=0),
         )
-        self.run.settings.training.batch_size = 10
         self.run.settings.cluster.departure_timeout_s = 86_400.0
         self.membership = Mock(problems={})
         self.opener = self.changes = Mock()
@@ -40,12 +43,26 @@ class Leader:
 
     def report_burst(self, window_index, start, stop, is_scattered=False):
         """Return whether those samples of client 0 may be dropped."""
-        window = Mock(spec_set=["spec", "state", "step_count"], step_count=1)
-        window.spec = SimpleNamespace(window=window_index, completed_steps=window_index)
+        window = Mock(spec_set=["spec", "state"])
+        window.spec = SimpleNamespace(window=window_index)
         burst = wire.RowFailure(
             0, "OSError", stop - start, burst_ranges=[] if is_scattered else [(start, stop)]
         )
         return self.reports.classify_burst(window, 0, burst, self.now)
+
+    def measure_retry_time(self, *burst):
+        """Repeat `report_burst` every 10 s. Return the seconds until the drop, or 600 at most."""
+        start_time = self.now
+        while self.now - start_time < 600 and not self.report_burst(*burst):
+            self.now += 10
+        return self.now - start_time
+
+    def end_epoch(self, dropped_count):
+        if dropped_count:
+            allocation = Allocation(self.run.epoch.index, 1000, b"")
+            self.run.void_positions[0].append(PositionSet(allocation, bytes(4 * dropped_count)))
+        self.run.epoch.index += 1
+        self.reports.discard_attempt()
 
 
 @pytest.mark.parametrize(
@@ -99,14 +116,32 @@ def test_burst_is_retried_whatever_count_the_drop_guard_has_accepted(accepted_co
     assert not leader.report_burst(0, 100, 120)
 
 
+@pytest.mark.parametrize(("accepted_count", "expected_s"), [(0, 600), (19, 600), (20, 20), (1000, 600)])
+def test_new_leader_retries_a_burst_within_the_accepted_count_briefly(accepted_count, expected_s):
+    leader = Leader()
+    leader.run.accepted_unreadable_counts[0] = accepted_count
+    assert leader.measure_retry_time(0, 100, 120) == expected_s
+    assert leader.report_burst(1, 100, 120) is (expected_s == 20)
+
+
 @pytest.mark.parametrize("is_scattered", [False, True])
-@pytest.mark.parametrize(("sample_count", "max_gap_steps"), [(6, 200), (200, 10)])
-def test_accepted_burst_is_retried_only_after_its_reports_have_ended(
-    sample_count, max_gap_steps, is_scattered
+@pytest.mark.parametrize(("dropped_count", "expected_s"), [(30, 0), (15, 0), (14, 20), (1, 20), (0, 20)])
+def test_accepted_burst_is_retried_briefly_unless_the_previous_epoch_has_dropped_it(
+    dropped_count, expected_s, is_scattered
 ):
-    leader, interval_steps = Leader(), max_gap_steps + 1
-    assert not leader.report_burst(50, 0, sample_count, is_scattered)
-    leader.reports.end_retries(0, sample_count)
-    for step in range(50, 50 + 5 * interval_steps, interval_steps):
-        assert leader.report_burst(step, 0, sample_count, is_scattered)
-    assert not leader.report_burst(step + interval_steps + 1, 0, sample_count, is_scattered)
+    leader = Leader()
+    assert not leader.report_burst(0, 0, 30, is_scattered)
+    leader.reports.end_retries(0, 30)
+    assert leader.report_burst(500, 0, 30, is_scattered)  # The distance between windows has no effect.
+    leader.end_epoch(30)
+    leader.end_epoch(dropped_count)
+    assert leader.measure_retry_time(501, 0, 30, is_scattered) == expected_s
+    assert leader.report_burst(502, 0, 30, is_scattered)
+    assert leader.measure_retry_time(503, 500, 530) == 600
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the accepted count identifies no sample")
+def test_outage_of_a_minute_within_the_accepted_count_drops_no_sample():
+    leader = Leader()
+    leader.run.accepted_unreadable_counts[0] = 200
+    assert leader.measure_retry_time(0, 600, 700) > 60

@@ -101,12 +101,28 @@ def test_restored_queue_omits_a_run_of_which_a_client_has_commits(caplog):
     for run_id in (b"lost", b"new"):
         replica.commit_commands(commands.QueueRun(commands.StartRun(run_id, RunSettings(), None, None)))
     heads = tuple(ChainHead(run_id, 3, bytes(32)) for run_id in (b"first", b"lost"))
-    replica.coordinator.handle_gateway_events(0, [ChainHeadReported("North", heads)])
+    replica.coordinator.handle_gateway_events(0, [ChainHeadReported("North", heads, 1)])
     for replica.now in (0, 10, 20):
         replica.coordinator._run_queue.handle_tick()
         replica.commit_proposals()
     assert replica.state.run.run_id == b"new" and replica.state.cancelled_run_ids == [b"lost"]
     assert f"queued run {b'lost'.hex()} is deleted" in caplog.text
+
+
+@pytest.mark.parametrize(("name", "serial"), [("South", 1), ("North", 7), ("Unknown", 1)])
+def test_chain_heads_of_an_invalid_certificate_delete_no_queued_run(name, serial):
+    replica = Replica()
+    replica.send_request(api.RevokeClient("South"))
+    replica.start_run()
+    replica.finish_run()
+    replica.coordinator.leadership.end_run_leadership()
+    replica.commit_commands(commands.QueueRun(commands.StartRun(b"queued", RunSettings(), None, None)))
+    report = ChainHeadReported(name, (ChainHead(b"queued", 3, bytes(32)),), serial)
+    replica.coordinator.handle_gateway_events(0, [report])
+    for replica.now in (0, 10):
+        replica.coordinator._run_queue.handle_tick()
+        replica.commit_proposals()
+    assert replica.state.run.run_id == b"queued"
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the start checks the chain heads")
@@ -118,7 +134,7 @@ def test_restored_run_ends_if_a_client_with_its_lost_commits_connects_after_its_
     replica.commit_commands(commands.QueueRun(commands.StartRun(b"lost", RunSettings(), None, None)))
     for replica.now in (0, 10, 20, 30):
         if replica.now == 20:
-            report = ChainHeadReported("North", (ChainHead(b"lost", 3, bytes(32)),))
+            report = ChainHeadReported("North", (ChainHead(b"lost", 3, bytes(32)),), 1)
             replica.coordinator.handle_gateway_events(0, [report])
         replica.coordinator._run_queue.handle_tick()
         replica.commit_proposals()

@@ -133,6 +133,31 @@ def test_accept_loss_ends_the_retries_of_unreadable_samples(monkeypatch, cause):
     assert list(losses[0].retried_sample_counts) == ["2"] and not losses[0].unreadable_clients
 
 
+@pytest.mark.parametrize("seed", range(4))
+def test_accepted_burst_needs_no_acceptance_after_a_failover_in_a_later_epoch(monkeypatch, seed):
+    report_bursts(monkeypatch)
+    crash_times = []
+
+    def accept_loss(status):
+        if status.leader and (loss := status.leader.guarded_loss or status.leader.optional_loss):
+            return api.AcceptLoss(loss)
+
+    def on_tick(simulation):
+        leader = simulation.cluster.get_leader()
+        if crash_times or not leader:
+            return
+        if simulation.history.run.reference.step_count < sum(SAMPLE_COUNTS) // 4 + 2:
+            poll_status(accept_loss)(simulation)
+        else:
+            crash_times.append(simulation.cluster.scheduler.now)
+            leader.crash_and_restart()
+
+    options = {"seed": seed, "store_bytes": 10**6 * (seed % 2), "epochs": 8, "fault_duration": 300.0}
+    simulation = run_with_burst(86_400.0, 0.05, on_tick, **options)
+    assert crash_times and simulation.cluster.scheduler.now < crash_times[0] + 120
+    assert simulation.history.run.dropped_count == 8 * len(UNREADABLE_SAMPLES)
+
+
 def poll_status(build_request):
     """Return an `on_tick` that submits the request, if any, that `build_request` returns for the status."""
 

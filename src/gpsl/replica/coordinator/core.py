@@ -93,9 +93,7 @@ class Coordinator:
         self._was_evaluating = False
         self._client_hours = ClientHours()
         self._policies = PolicyRecorder()
-        self._run_queue = RunQueue(
-            self.leadership, self.task, environment.get_time, self.operator_requests.client_heads
-        )
+        self._run_queue = RunQueue(self.leadership, self.task, environment.get_time)
         self._last_device_error: tuple[bytes, int] | None = None
         """The run id and the committed step count at the trainer's last device error."""
         self._trainer_exits = TrainerExits()
@@ -183,6 +181,7 @@ class Coordinator:
                 self._policies.remove_policy(event.client, (gateway, event.connection_id))
             elif isinstance(event, local.ChainHeadReported):
                 self.operator_requests.client_heads[event.client_name] = event.heads
+                self._run_queue.add_chain_heads(event)
             elif isinstance(event, local.RevocationsReported):
                 self._handle_reported_revocations(event.revocations)
             else:

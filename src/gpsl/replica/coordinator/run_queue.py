@@ -6,16 +6,17 @@ because that client would refuse it, and any other would repeat its batches.
 """
 
 import logging
-from collections.abc import Callable, Mapping
+from collections.abc import Callable
 
 from msgspec.structs import replace
 
 from gpsl.ledger.commands import DeleteRun, RecordEvaluation
-from gpsl.protocol.chain_messages import ChainHead
+from gpsl.ledger.state import ClusterState
 from gpsl.replica.coordinator.evaluation import find_unevaluated_checkpoint
 from gpsl.replica.coordinator.leadership import Leadership
 from gpsl.replica.coordinator.task_preparation import TaskPreparation
 from gpsl.replica.messages import trainer_messages as trainer
+from gpsl.replica.messages.gateway_messages import ChainHeadReported
 
 logger = logging.getLogger(__name__)
 
@@ -28,18 +29,16 @@ _EVALUATION_OPERATIONS = {
 
 
 class RunQueue:
-    def __init__(
-        self,
-        leadership: Leadership,
-        task: TaskPreparation,
-        get_time: Callable[[], float],
-        client_heads: Mapping[str, tuple[ChainHead, ...]],
-    ) -> None:
-        self._client_heads = client_heads
+    def __init__(self, leadership: Leadership, task: TaskPreparation, get_time: Callable[[], float]) -> None:
+        self._reported_run_ids: dict[tuple[str, int], set[bytes]] = {}
+        """By client name and certificate serial number, the runs of which that client has commits."""
         self._leadership = leadership
         self._task = task
         self._get_time = get_time
         self._start_time: float | None = None
+
+    def add_chain_heads(self, event: ChainHeadReported) -> None:
+        self._reported_run_ids[event.client_name, event.serial] = {head.run_id for head in event.heads}
 
     def handle_tick(self, hung_operation: str = "") -> None:
         if hung_operation in _EVALUATION_OPERATIONS:
@@ -52,7 +51,7 @@ class RunQueue:
             self._start_time = self._get_time() + START_DELAY_S
         if proposer.proposed.queued_runs and self._get_time() >= self._start_time:
             start = proposer.proposed.queued_runs[0]  # An entry of format 6 lacks the field.
-            if any(head.run_id == start.run_id for heads in self._client_heads.values() for head in heads):
+            if self._has_client_commits(proposer.proposed, start.run_id):
                 logger.warning(
                     "queued run %s is deleted: a client has commits of it that the ledger has lost, as after "
                     "a restore from a backup; `gpsl run start --queue` repeats it under a new id",
@@ -63,6 +62,14 @@ class RunQueue:
             proposer.propose(replace(start, suspends_training_run=start.settings.is_evaluation))
             self._leadership.end_run_leadership()
             self._start_time = None
+
+    def _has_client_commits(self, state: ClusterState, run_id: bytes) -> bool:
+        """The gateways report chain heads before the admission, so only valid certificates count."""
+        return any(
+            run_id in self._reported_run_ids.get((client.name, serial), ())
+            for client in state.clients
+            for serial in client.serials
+        )
 
     def _fail_stopped_evaluation(self, hung_operation: str) -> None:
         """Each new trainer would repeat the operation, and `gpsl run stop` must release the queue."""

@@ -419,7 +419,9 @@ class Gateway:
             peer.hello = msgspec.structs.replace(message, revocations=None)
             peer.reported_revocations = message.revocations
             if message.chain_heads and peer.identity.role == "client":
-                self._emit(local.ChainHeadReported(peer.identity.name, message.chain_heads))
+                self._emit(
+                    local.ChainHeadReported(peer.identity.name, message.chain_heads, peer.identity.serial)
+                )
             self._admit_peer(peer)
 
     def _admit_peer(self, peer: Peer) -> None:

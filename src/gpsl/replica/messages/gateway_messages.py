@@ -301,6 +301,8 @@ class ChainHeadReported(Message):
 
     client_name: str
     heads: tuple[ChainHead, ...]
+    serial: int
+    """Of the client's certificate, which may be revoked."""
 
 
 class RevocationsReported(Message):

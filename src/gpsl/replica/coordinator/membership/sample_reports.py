@@ -3,7 +3,8 @@
 Unreadable samples are dropped as soon as no other change of rows is pending. A report is held instead, so
 that its window waits and its request is repeated:
 - for a burst of unreadable samples, until `departure_timeout_s` has passed, because it may be an outage.
-  That time continues in the next attempt, and under the next leader;
+  That time continues in the next attempt, and under the next leader. A burst that
+  resembles an earlier epoch's has `RECURRING_BURST_TIMEOUT_S`, or no retry if the last epoch dropped it;
 - while a second process of the client may have the samples;
 - while the drop guard refuses the loss, or the sum of the window may have been read;
 - until the evaluation before its window, since early stopping may end the run there;
@@ -34,6 +35,7 @@ from gpsl.replica.coordinator.step.window_state import (
     WindowState,
 )
 from gpsl.replica.messages import gateway_messages as local
+from gpsl.sampling.permutation import INDEX_DTYPE
 
 logger = logging.getLogger(__name__)
 
@@ -42,10 +44,8 @@ MAX_ATTEMPTS_FOR_CHANGED_SAMPLES = 3
 MAX_COINCIDENTAL_RANGE = 16
 """Among many scattered corrupt samples, this many may be adjacent by chance."""
 
-MAX_UNREPORTED_SAMPLES = 20
-"""A burst has ended once the run should have drawn this many of its samples since the last report."""
-MAX_UNREPORTED_EPOCHS = 2
-"""Any range of steps of this length contains a whole epoch, and so each sample of a small burst."""
+RECURRING_BURST_TIMEOUT_S = 10.0
+"""For a burst that may be an accepted one. The report after this time, one retry later, is dropped."""
 
 Burst = local.UnreadableResult | wire.RowFailure
 
@@ -86,19 +86,6 @@ class _PersistentBursts:
     ranges: set[tuple[int, int]] = dataclasses.field(default_factory=set)
     is_scattered: bool = False
     estimated_size: int = 0
-    last_reported_step: int = 0
-    """The last step of the latest window with an unreadable sample that was no outage."""
-
-    def has_ended(self, step: int, epoch_steps: float) -> bool:
-        """Return whether the run has reached `step` without a report that these bursts would have caused."""
-        unreported_epochs = (step - self.last_reported_step) / epoch_steps
-        return (
-            unreported_epochs > MAX_UNREPORTED_EPOCHS
-            or unreported_epochs * self.estimated_size > MAX_UNREPORTED_SAMPLES
-        )
-
-    def record_report(self, step: int) -> None:
-        self.last_reported_step = max(self.last_reported_step, step)
 
     def add_burst(self, event: Burst) -> None:
         self.estimated_size = max(self.estimated_size, event.burst_size)
@@ -112,6 +99,11 @@ class _PersistentBursts:
         return event.burst_size <= self.max_size and (
             all(map(self._contains_range, event.burst_ranges)) if event.burst_ranges else self.is_scattered
         )
+
+    def get_min_sample_count(self, event: Burst) -> int:
+        """Return how many samples an epoch drops at least if it has the burst of `event` throughout."""
+        range_size = sum(stop - start for start, stop in event.burst_ranges)
+        return max(event.burst_size, range_size) if range_size else self.estimated_size
 
     def _contains_range(self, bounds: tuple[int, int]) -> bool:
         start, stop = bounds
@@ -138,6 +130,8 @@ class SampleReports:
         self._mismatch_counts: Counter[tuple[int, int]] = Counter()
         """By client and the count of committed windows."""
         self._persistent_bursts: dict[int, _PersistentBursts] = defaultdict(_PersistentBursts)
+        self._epoch_bursts: dict[tuple[int, int], _PersistentBursts] = defaultdict(_PersistentBursts)
+        """By client and epoch, the part of `_persistent_bursts` whose retries have ended in that epoch."""
         self._accepted_samples: dict[int, set[tuple[int, int]]] = defaultdict(set)
         """By client, the `unconfirmed_samples` whose loss an operator has accepted."""
 
@@ -148,6 +142,10 @@ class SampleReports:
     @property
     def _retry_interval_s(self) -> float:
         return wire.get_heartbeat_interval_s(self._timeout_s)
+
+    @property
+    def _epoch_index(self) -> int:
+        return self._run.epoch.index if self._run.epoch else 0
 
     @property
     def awaits_evaluation(self) -> bool:
@@ -182,8 +180,7 @@ class SampleReports:
                 held.is_accepted = True
                 self._accepted_samples[client].update(held.unconfirmed_samples)
                 if held.burst:
-                    self._persistent_bursts[client].add_burst(held.burst)
-                    self._persistent_bursts[client].record_report(self._get_step_range(held.window)[1])
+                    self._add_burst(client, held.burst)
 
     def allow_new_attempt(self, client: int) -> bool:
         """Two of its passes differ. A replaced sample needs a new attempt, but a defect must time out."""
@@ -326,25 +323,36 @@ class SampleReports:
             self._changes.propose_change(head_error)
 
     def _is_outage(self, window: Window | None, client: int, event: Burst) -> bool:
-        """The drop guard's accepted count identifies no sample, so it exempts no burst from its retries."""
-        run, (start_step, stop_step) = self._run, self._get_step_range(window)
-        epoch_steps = max(1.0, sum(run.max_sample_counts.values()) / run.settings.training.batch_size)
-        if self._persistent_bursts[client].has_ended(start_step, epoch_steps):
-            del self._persistent_bursts[client]
-        bursts = self._persistent_bursts[client]
-        if event.burst_size and not bursts.contains_burst(event):
-            held = self._held.get((client, window.spec.window)) if window else None
-            if held is None or held.outage_duration_s < self._timeout_s:
-                return True
-            bursts.add_burst(event)
-        bursts.record_report(stop_step)
+        if not event.burst_size or self._epoch_bursts[client, self._epoch_index].contains_burst(event):
+            return False
+        bursts, timeout_s = self._persistent_bursts[client], self._timeout_s
+        is_known = bursts.contains_burst(event)
+        if is_known and 2 * self._count_previous_drops(client) >= bursts.get_min_sample_count(event):
+            return False
+        if is_known or event.burst_size <= self._get_accepted_count(client):
+            timeout_s = min(timeout_s, RECURRING_BURST_TIMEOUT_S)
+        held = self._held.get((client, window.spec.window)) if window else None
+        if held is None or held.outage_duration_s < timeout_s:
+            return True
+        self._add_burst(client, event)
         return False
 
-    def _get_step_range(self, window: Window | None) -> tuple[int, int]:
-        """Return the step counts before and after `window`, or else the committed count twice."""
-        if window is None:
-            return self._run.step_count, self._run.step_count
-        return window.spec.completed_steps, window.spec.completed_steps + window.step_count
+    def _add_burst(self, client: int, burst: Burst) -> None:
+        self._persistent_bursts[client].add_burst(burst)
+        self._epoch_bursts[client, self._epoch_index].add_burst(burst)
+
+    def _count_previous_drops(self, client: int) -> int:
+        """Return the number of unreadable or discarded samples of `client` in the previous epoch."""
+        return sum(
+            len(entry.positions) // INDEX_DTYPE.itemsize
+            for entry in self._run.void_positions.get(client, [])[-2:]
+            if entry.allocation.epoch == self._epoch_index - 1
+        )
+
+    def _get_accepted_count(self, client: int) -> int:
+        """Until the epoch of an acceptance ends, the ledger has the client's size, and no measured count."""
+        count = self._run.accepted_unreadable_counts.get(client, 0)
+        return count if count < self._run.max_sample_counts.get(client, 0) else 0
 
     def _report_problem(self, client: int, detail: str, is_outage: bool) -> None:
         """The numbers in `detail` differ between windows, so only the first report of a kind is logged."""
