@@ -8,4 +8,4 @@
 
 **Cost.** In that epoch, each other run of corrupt files costs a timeout or another `accept-loss`. So does the accepted one after a failover.
 
-**Test.** `test_burst_is_retried_whatever_count_the_drop_guard_has_accepted`. A measured count [no longer excuses a burst either](ended-burst-excuses-later-outage.md).
+**Test.** `test_burst_is_retried_whatever_count_the_drop_guard_has_accepted`. A measured count [now only shortens the retry](ended-burst-excuses-later-outage.md).

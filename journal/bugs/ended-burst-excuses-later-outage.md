@@ -6,12 +6,10 @@ Cases: `accepted_scattered_burst_drops_later_outage`, `accepted_guard_loss_drops
 
 **Causes.** A scattered burst identifies no sample, and the leader remembered it for its whole term. The drop guard's accepted count identifies none either, and excused every burst up to that size.
 
-**Fix.** The accepted count excuses no burst. The leader forgets a client's bursts once the run should have drawn 20 of their samples, or has run for two epochs, without a report of an unreadable one.
+**Fix.** Such a burst is [retried for about 20 s](accepted-burst-holds-run-again.md).
 
-**Rejected.** Forgetting them in each epoch would cost permanently corrupt files a timeout in each.
-
-**Cost.** After a failover, an accepted burst costs a timeout or another `accept-loss` in any epoch.
+**Failed attempt.** The accepted count excused no burst, and the leader forgot a client's bursts after enough steps without a report. That held runs for accepted corrupt files in four ways.
 
 **Limit.** While a scattered burst continues, a scattered outage of up to the same size looks like its estimate's error. The drop guard still applies.
 
-**Tests.** The last two in tests/replica/coordinator/test_remedy_choice.py.
+**Tests.** The last three in tests/replica/coordinator/test_remedy_choice.py.

@@ -6,7 +6,7 @@ Case: `pending_renewal_undoes_revocation_after_restore`. Found by an independent
 
 **Cause.** A restored revocation followed only the links that other revocations had recorded. An unused renewal has none.
 
-**Fix.** A restored revocation of a whole client also voids the other certificates of that roster entry which the lost history does not know. A readmission stays valid, also if the backup has only renewals of the revoked certificate.
+**Fix.** A restored revocation of a whole client also voids the other certificates of that roster entry which the lost history does not know. A readmission stays valid if the backup has the revoked certificate. Following renewals back to it [readmitted a revoked one](late-report-readmits-revoked-certificate.md), and was undone.
 
 **Failed attempt.** Voiding all but the readmissions removed a certificate that the lost history had registered again. Seed 155 of the roster's seeded test showed it.
 
