@@ -144,7 +144,7 @@ def test_accepted_burst_needs_no_acceptance_after_a_failover_in_a_later_epoch(mo
 
     def on_tick(simulation):
         leader = simulation.cluster.get_leader()
-        if crash_times or not leader:
+        if crash_times or not (leader and simulation.history.run):
             return
         if simulation.history.run.reference.step_count < sum(SAMPLE_COUNTS) // 4 + 2:
             poll_status(accept_loss)(simulation)
