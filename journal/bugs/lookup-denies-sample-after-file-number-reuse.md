@@ -11,3 +11,6 @@ Case `lookup_denies_sample_after_file_number_reuse`, found by the independent hi
 **Test.** tests/client/test_record_files.py. The simulation has no record files.
 
 **Cost.** One directory listing for each new file.
+
+**Later.** An independent test (`merged_records_collide_after_restart`) restarted the client before its next write, so it numbered from 0 again, and a merge omitted files.
+A directory with `lost-records` now numbers from 500,000: `test_records_after_a_state_loss_merge_with_the_former_ones`. After a second loss in one run, the names can still be equal.

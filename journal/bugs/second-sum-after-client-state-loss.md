@@ -6,7 +6,9 @@ Case `second_sum_after_client_state_loss`, also with `--power-loss`, found by th
 
 **Cause.** A client accepted any repetition for which it had no checksum. A repetition with other activation gradients also overwrote the checksum.
 
-**Fix.** The leader marks a repetition if the code or the limits have changed since its seal (`WindowSpec.has_changed_task`). A client without the checksum refuses only such a window, and the status names the file. No repetition overwrites a checksum.
+**Fix.** The leader marks a repetition if the code or the limits have changed since its seal (`WindowSpec.has_changed_task`). A client without the checksum refuses only such a window, and the status names the file. No repetition writes a checksum.
+
+The first fix let a repetition fill an empty slot. An independent test (`refused_repetition_enables_second_sum`) filled it with a repetition that the leader refused, and then got the second sum.
 
 Syncing the file, or moving it to the records, was rejected: neither survives the loss of both directories, a sync delays every commit, and the records go to an auditor.
 

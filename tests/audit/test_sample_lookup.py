@@ -238,6 +238,16 @@ def test_only_a_run_with_the_client_needs_its_records(tmp_path, case):
     assert ("use is unknown" in look_up_unused_index(tmp_path)) == (case == "lost run")
 
 
+def test_records_after_a_state_loss_merge_with_the_former_ones(tmp_path):
+    run = RecordedRun([32], 8, window_steps=1).commit_windows()
+    records, run.records[0] = run.records[0][2:], run.records[0][:2]
+    open_announced_worker(tmp_path, run)._records.append_record(*records)
+    run.write_files(tmp_path)
+    (run.get_run_directory(tmp_path, 0) / "lost-records").unlink()
+    lookups = [find_sample_uses(str(index), tmp_path, tmp_path / "records/clinic-0") for index in range(32)]
+    assert all(lookup.is_trained and not lookup.missing_files for lookup in lookups)
+
+
 def test_record_of_a_discarded_attempt_does_not_replace_the_committed_one(tmp_path):
     run = RecordedRun([32], 8, window_steps=1).commit_windows(2)
     run.load_window()

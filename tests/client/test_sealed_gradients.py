@@ -90,3 +90,9 @@ def test_repetition_with_other_activation_gradients_is_answered_and_keeps_the_ch
     with pytest.raises(DataError, match="another weight gradient"):
         record_gradient(tmp_path, "new", b"second", **spec_fields)
     record_gradient(tmp_path, "new", b"first", **spec_fields)
+
+
+def test_repetition_does_not_replace_a_lost_checksum(tmp_path):
+    record_gradient(tmp_path, "old", b"corrected", b"other rows", attempt=2, sealed_attempt=1)
+    with pytest.raises(DataError, match="lacks the checksum"):
+        record_gradient(tmp_path, "new", b"second", attempt=3, sealed_attempt=1, has_changed_task=True)

@@ -17,6 +17,7 @@ from gpsl.client.connection.chain import HEAD_NAME
 from gpsl.client.datasets.sample_list import is_digest_of_ids, read_sample_ids
 from gpsl.client.records import (
     CHAIN_FILE_NAME,
+    FIRST_NUMBER_AFTER_LOSS,
     LOST_RECORDS_NAME,
     RUN_DIRECTORY_PATTERN,
     list_record_files,
@@ -179,7 +180,7 @@ def _find_missing_files(directory: Path) -> list[Path]:
     expected.update([directory / CHAIN_FILE_NAME] if paths else ())
     for path in paths:
         prefix, _, number = path.name.partition("-")
-        if re.fullmatch("[0-9]{6}", number) and int(number):
+        if re.fullmatch("[0-9]{6}", number) and int(number) not in (0, FIRST_NUMBER_AFTER_LOSS):
             expected.add(directory / f"{prefix}-{int(number) - 1:06d}")
     return sorted(path for path in expected if not path.exists())
 

@@ -45,6 +45,8 @@ MAX_HEADER_BYTES = 4096
 CHAIN_FILE_NAME = HISTORY_NAME
 RECORDS_DIRECTORY_NAME = "records"
 LOST_RECORDS_NAME = "lost-records"
+FIRST_NUMBER_AFTER_LOSS = 500_000
+"""Of the files in a directory with `LOST_RECORDS_NAME`, so that the lost ones can be merged back."""
 SAMPLE_FILE_PREFIX = "samples"
 UPLOAD_FILE_PREFIX = "uploads"
 RUN_DIRECTORY_PATTERN = re.compile("([0-9a-f]{2})+")
@@ -111,7 +113,8 @@ class RecordWriter:
             self.close_file()
         number = self._next_number
         if self._file is None:
-            number = max(number, self._find_next_number())
+            is_incomplete = (self._run_directory / LOST_RECORDS_NAME).exists()
+            number = max(number, self._find_next_number(), is_incomplete * FIRST_NUMBER_AFTER_LOSS)
             self._file = (self._run_directory / f"{self._file_prefix}-{number:06d}").open("xb", buffering=0)
             data, number = encode_record(msgspec.msgpack.encode(self._header)) + data, number + 1
         file, offset = self._file, self._file.tell()

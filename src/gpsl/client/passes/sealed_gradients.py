@@ -61,6 +61,7 @@ class SealedGradients:
                     f"its state file {SEALED_GRADIENTS_FILE_NAME!r} lacks the checksum of that window's "
                     "weight gradient; restore the file, or run `gpsl run accept-loss`"
                 )
+            return  # A repetition may differ from the sealed pass, so it cannot replace a lost slot.
         try:
             descriptor = os.open(self._path, os.O_WRONLY | os.O_CREAT, 0o600)
         except FileNotFoundError:  # The state directory was deleted. The next record restores it.
