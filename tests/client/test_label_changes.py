@@ -3,6 +3,7 @@
 import gzip
 import os
 import random
+import subprocess
 
 import numpy as np
 import pytest
@@ -116,6 +117,11 @@ def concatenate_halves(images):
     return ConcatDataset([Subset(images, part) for part in rows])
 
 
+def concatenate_copies(images):
+    training = split_randomly(images)
+    return ConcatDataset([training, Subset(load_images(images.directory, "labels.csv"), training.indices)])
+
+
 DATASET_KINDS = {
     "plain": lambda images: images,
     "own_table": add_numbers,
@@ -124,6 +130,7 @@ DATASET_KINDS = {
     "subclass": create_subclass,
     "split": split_randomly,
     "split_of_subclass": lambda images: split_randomly(create_subclass(images)),
+    "wrapper_of_two_copies": lambda images: Wrapper(concatenate_copies(images)),
     "split_by_label": split_by_label,
     "wrapper": Wrapper,
     "wrapper_with_own_table": lambda images: Wrapper(add_numbers(images), copies_labels=True),
@@ -236,7 +243,186 @@ def test_table_outside_the_dataset_gives_no_sample_another_target(tmp_path, is_t
     clinic.write_tables()
     replies = {name: compute_activations(worker, allocation, i) for i, name in enumerate(names)}
     assert all(reply[1] == [1, get_number(name)] for name, reply in replies.items() if reply)
-    assert sum(map(bool, replies.values())) >= (len(names) if is_task_attribute else len(names) // 2)
+    assert all(replies.values())
+
+
+MODULE_TABLE = None
+
+
+class TableReader(Wrapper):
+    def __init__(self, images, get_table):
+        self.images, self.get_table = images, get_table
+
+    def __getitem__(self, index):
+        return self.images[index][0], torch.as_tensor(self.get_table()[index])
+
+
+def create_table_store(kind):
+    """Return a function that stores a table, and one that returns it."""
+    holder = type("Holder", (), {})
+    items, rows, array, instance, variable = {}, [], torch.zeros(64, 2), holder(), None
+
+    def assign_variable(table):
+        nonlocal variable
+        variable = table
+
+    return {
+        "module": (lambda table: globals().update(MODULE_TABLE=table), lambda: MODULE_TABLE),
+        "closure": (assign_variable, lambda: variable),
+        "dict": (lambda table: items.update(a=table), lambda: items["a"]),
+        "list": (lambda table: rows.__setitem__(slice(None), table.tolist()), lambda: rows),
+        "array": (lambda table: array[: len(table)].copy_(table), lambda: array),
+        "class": (lambda table: setattr(holder, "table", table), lambda: holder.table),
+        "instance": (lambda table: setattr(instance, "table", table), lambda: instance.table),
+    }[kind]
+
+
+@pytest.mark.parametrize("has_correction", [False, True])
+@pytest.mark.parametrize("kind", ["module", "closure", "dict", "list", "array", "class", "instance"])
+def test_shared_table_keeps_the_targets_of_a_redrawn_split(tmp_path, kind, has_correction):
+    """Without a correction, the load of epoch 1 overwrites the table."""
+
+    def load_dataset(_):
+        store_table((images := add_numbers(load_images(tmp_path, "labels.csv"))).labels.float())
+        return split_randomly(TableReader(images, get_table))
+
+    store_table, get_table = create_table_store(kind)
+    clinic, worker = Clinic(tmp_path, 0), start_worker(tmp_path, epochs=2, load_dataset=load_dataset)
+    names = list_names(worker, allocation := open_epoch(worker, 0), tmp_path)
+    clinic.labels[min(clinic.spare_names)] = 1
+    clinic.labels[min(clinic.labels.keys() - {*names, min(clinic.spare_names)})] ^= has_correction
+    clinic.write_tables()
+    successor = open_epoch(worker, 1, allocation)
+    successor_names = list_names(worker, successor, tmp_path)
+    for current, current_names in [(allocation, names), (successor, successor_names)] * 2:
+        for position, name in enumerate(current_names):
+            check_targets(clinic, "own_table", name, compute_activations(worker, current, position)[1])
+
+
+@pytest.mark.parametrize("kind", ["module", "list"])
+def test_validation_after_a_continuation_does_not_shift_a_shared_table(tmp_path, kind):
+    """Only one image is positive, and no probe is its neighbour."""
+
+    def load_dataset(_):
+        store_table((images := load_images(tmp_path, "labels.csv")).labels.float())
+        return TableReader(images, get_table)
+
+    (store_table, get_table), clinic = create_table_store(kind), Clinic(tmp_path, 0)
+    first_name, *listed_names = sorted(clinic.labels)
+    clinic.labels = {name: int(row == 20) for row, name in enumerate(listed_names)}
+    clinic.write_tables()
+    methods = {"load_dataset": load_dataset, "load_validation_dataset": lambda _: None}
+    worker = start_worker(tmp_path, **methods)
+    names = list_names(worker, allocation := open_epoch(worker, 0), tmp_path)
+    (successor := start_worker(tmp_path, epochs=2, **methods)).adopt_datasets(worker)
+    clinic.labels[first_name] = 0
+    clinic.write_tables()
+    successor._source.load_validation_dataset()
+    for position, name in enumerate(names):
+        check_targets(clinic, "plain", name, compute_activations(successor, allocation, position)[1])
+
+
+@pytest.mark.parametrize("is_mapped", [False, True])
+def test_validation_split_in_a_dict_keeps_its_samples_and_takes_rare_labels(tmp_path, is_mapped):
+    def load_split(side):
+        images = ImageDataset(tmp_path, class_names, image_size=IMAGE_SIZE)
+        images.labels.clamp_(min=0 if is_mapped else UNKNOWN)
+        return random_split(images, [0.8, 0.2], torch.Generator().manual_seed(0))[side]
+
+    def load_dataset(_):
+        splits["validation"] = load_split(1)
+        return load_split(0)
+
+    def write_labels(labels):
+        rows = [["path", *class_names], *([name, *values] for name, values in labels.items())]
+        (tmp_path / "new.csv").write_text("".join(",".join(map(str, row)) + "\n" for row in rows))
+        os.utime(tmp_path / "new.csv", (0, len(labels)))
+        subprocess.run(["mv", tmp_path / "new.csv", tmp_path / "labels.csv"], check=True)
+
+    clinic, class_names, splits = Clinic(tmp_path, 0), [f"Finding{i}" for i in range(14)], {}
+    write_labels(dict.fromkeys(clinic.labels, (0,) * 14))
+    open_epoch(worker := start_worker(tmp_path, load_dataset=load_dataset), 0)
+    validation = splits["validation"]
+    labels = {
+        name: [-is_mapped, *(int(clinic.random.random() < 0.12) for _ in range(13))]
+        for name in [*clinic.labels, min(clinic.spare_names)]
+    }
+    write_labels(labels)
+    worker._epochs.update_labels()
+    assert splits["validation"] is validation
+    expected_labels = [[0, *labels[validation.dataset.sample_ids[i]][1:]] for i in validation.indices]
+    assert [values.tolist() for _, values in validation] == expected_labels
+
+
+def test_removal_of_an_added_row_does_not_reject_corrections(tmp_path):
+    clinic = Clinic(tmp_path, 0)
+    worker = start_worker(
+        tmp_path, load_dataset=lambda _: select_known_labels(load_images(tmp_path, "labels.csv"))
+    )
+    names = list_names(worker, allocation := open_epoch(worker, 0), tmp_path)
+    clinic.labels = dict.fromkeys([*clinic.labels, clinic.spare_names[0]], 1)
+    clinic.write_tables()
+    worker._epochs.update_labels()
+    del clinic.labels[clinic.spare_names[0]]
+    clinic.labels[names[0]] = UNKNOWN
+    clinic.write_tables()
+    assert compute_activations(worker, allocation, 0) is None
+
+
+def test_continued_epoch_without_ids_corrects_the_stored_validation_split(tmp_path):
+    def start_task(**settings):
+        def load_dataset(_):
+            worker._engine.task.validation = Wrapper(load_images(tmp_path, "labels.csv"))
+            return Wrapper(load_images(tmp_path, "labels.csv"))
+
+        worker = start_worker(tmp_path, load_dataset=load_dataset, **settings)
+        worker._engine.task.load_validation_dataset = lambda _: worker._engine.task.validation
+        return worker
+
+    clinic = Clinic(tmp_path, 0)
+    open_epoch(worker := start_task(), 0)
+    (successor := start_task(epochs=2)).adopt_datasets(worker)
+    successor._source.load_validation_dataset()
+    clinic.labels = dict.fromkeys(clinic.labels, 1)
+    clinic.write_tables()
+    successor._epochs.update_labels()
+    assert {labels[0].item() for _, labels in successor._source.load_validation_dataset()} == {1}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a snapshot does not restore a file")
+def test_table_in_a_file_keeps_the_targets_of_a_redrawn_split(tmp_path):
+    def load_dataset(_):
+        images = add_numbers(load_images(tmp_path, "labels.csv"))
+        np.save(tmp_path / "targets.npy", images.labels.float().numpy())
+        return split_randomly(TableReader(images, lambda: np.load(tmp_path / "targets.npy")))
+
+    clinic, worker = Clinic(tmp_path, 0), start_worker(tmp_path, load_dataset=load_dataset)
+    names = list_names(worker, open_epoch(worker, 0), tmp_path)
+    clinic.labels = dict.fromkeys([*clinic.labels, min(clinic.spare_names)], 1)
+    clinic.write_tables()
+    worker._epochs.update_labels()
+    data = worker._epochs.data_by_epoch[0]
+    numbers = [data.loader.dataset[row][1][1].item() for row in data.order.tolist()]
+    assert numbers == list(map(get_number, names))
+
+
+class CachingWrapper(Wrapper):
+    def __getitem__(self, index):
+        if index not in (samples := vars(self).setdefault("samples", {})):
+            samples[index] = self.images[index]
+        return samples[index]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a cached row does not show its image")
+def test_caching_wrapper_takes_corrections_beside_an_added_row(tmp_path):
+    clinic = Clinic(tmp_path, 0)
+    worker = start_worker(
+        tmp_path, load_dataset=lambda _: CachingWrapper(load_images(tmp_path, "labels.csv"))
+    )
+    allocation = open_epoch(worker, 0)
+    clinic.labels = dict.fromkeys([*clinic.labels, clinic.spare_names.pop()], 1)
+    clinic.write_tables()
+    assert all(compute_activations(worker, allocation, i)[1][0] == 1 for i in range(allocation.sample_count))
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the former split is not saved")

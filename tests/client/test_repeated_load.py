@@ -59,15 +59,17 @@ def test_rejected_correction_leaves_the_task_with_its_former_split(tmp_path, mon
         order = dataset.labels[:, 0].argsort(stable=True).tolist()
         worker._engine.task.validation = Subset(load_images(tmp_path, "labels.csv"), order[:4])
         validation_rows.append(order[:4])
+        loaded_splits.add(tuple(order[:4]))  # A snapshot does not restore a set.
         return Subset(dataset, order[4:])
 
     monkeypatch.setattr(labels_file, "MIN_UPDATE_INTERVAL_S", 0.0)
-    rows, validation_rows = write_clinic(tmp_path, 12, 6, seed=0), []
+    rows, validation_rows, loaded_splits = write_clinic(tmp_path, 12, 6, seed=0), [], set()
     open_epoch(worker := start_worker(tmp_path, load_dataset=load_dataset), 0)
+    expected_rows = validation_rows[0]
     replace_labels(tmp_path, [[name, 1 - first, second] for name, first, second in rows])
     worker._epochs.update_labels()
-    validation = worker._engine.task.validation
-    assert validation.indices == validation_rows[0] != validation_rows[-1]
+    assert len(loaded_splits) == 2
+    assert worker._engine.task.validation.indices == validation_rows[-1] == expected_rows
 
 
 @pytest.mark.parametrize("reads_own_file", [False, True])
@@ -107,10 +109,15 @@ def test_task_that_wraps_the_images_gets_corrections_beside_an_added_row(tmp_pat
 
     rows = write_clinic(tmp_path, 12, 6, seed=0)
     replace_labels(tmp_path, rows[1:])
-    source, _ = open_source(tmp_path, monkeypatch, load_dataset)
+    monkeypatch.setattr(labels_file, "MIN_UPDATE_INTERVAL_S", 0.0)
+    allocation = open_epoch(worker := start_worker(tmp_path, load_dataset=load_dataset), 0)
+
+    def request_labels():
+        return [request_rows(worker, allocation, [i]).labels.cast("f").tolist() for i in range(len(rows) - 1)]
+
+    expected_labels = [[1 - first, second] for first, second in request_labels()]
     replace_labels(tmp_path, [[name, 1 - first, second] for name, first, second in rows])
-    labels_file.allow_label_updates()
-    assert labels_file.count_corrections(source.labels_files) == 1
+    assert request_labels() == expected_labels
 
 
 @pytest.mark.parametrize("reader", ["thread", "process"])

@@ -26,6 +26,9 @@ from gpsl.data.sample_tracing import SampleSource, report_source, trace_row
 UNTRACED_COMPARED_ROW_COUNT = 256
 """Without ids and image paths, only the inputs show whether the rows have moved."""
 
+_RowLabels = tuple[Any, ...]
+"""`LabelsFile.get_labels` of a row, followed by its values in `ImageDataset.labels`."""
+
 
 class _RemovedSamples(Dataset[Any]):
     """Keeps the indices of removed rows occupied in a dataset without ids."""
@@ -92,17 +95,20 @@ class DatasetMatcher:
             rows[former_row] = row
         return Subset(dataset, rows)
 
-    def copy_labels(self, former_attributes: dict[str, Any], current_attributes: dict[str, Any]) -> None:
-        """Update the former dataset, and those that its load has stored in the Task, as for validation."""
+    def copy_labels(self, replaced_values: Iterable[tuple[Any, Any]]) -> int:
+        """Update the former dataset, and those that its load has stored, as for validation.
+
+        `replaced_values` pairs what the two loads have stored. Return the number of changed rows.
+        """
         training_labels = {
             id(source.dataset.labels) for source in self._former_sources or () if source.dataset is not None
         }
-        _copy_dataset_labels(self._former_sources, self._current_sources, set())
-        for name in former_attributes.keys() & current_attributes.keys():
-            pair = former_attributes[name], current_attributes[name]
-            if all(isinstance(value, Dataset) and isinstance(value, Sized) for value in pair):
+        row_count = _copy_dataset_labels(self._former_sources, self._current_sources, set())
+        for pair in replaced_values:
+            if pair[0] is not pair[1] and all(isinstance(v, Dataset) and isinstance(v, Sized) for v in pair):
                 former, current = (_trace_rows(RowReader(value, self._former.engine)) for value in pair)
-                _copy_dataset_labels(former, current, training_labels)
+                row_count += _copy_dataset_labels(former, current, training_labels)
+        return row_count
 
     @functools.cached_property
     def _former_sources(self) -> list[SampleSource] | None:
@@ -122,7 +128,10 @@ class DatasetMatcher:
         return selected
 
     def _is_removed(self, source: SampleSource) -> bool:
-        return bool((file := self._first_files.get(source.file_key)) and file.is_removed(source.path))
+        """A row that was added during the epoch is only in the file of its own dataset."""
+        own_file = None if source.dataset is None else source.dataset.get_labels_file()
+        files = self._first_files.get(source.file_key), own_file
+        return any(file.is_removed(source.path) for file in files if file)
 
     def _is_filtered(self, source: SampleSource) -> bool:
         """Return whether a correction has given `source` labels that no sample of the new dataset has."""
@@ -166,33 +175,68 @@ def _group_datasets(sources: Iterable[SampleSource]) -> defaultdict[str, list[An
 
 def _copy_dataset_labels(
     former: list[SampleSource] | None, current: list[SampleSource] | None, excluded_tensor_ids: set[int]
-) -> None:
+) -> int:
+    row_count = 0
     former_datasets, paths_by_key = _group_datasets(former or ()), defaultdict[str, set[str]](set)
     for source in current or ():
         paths_by_key[source.file_key].add(source.path)
     for key, datasets in _group_datasets(current or ()).items():
-        for target in former_datasets[key]:
-            if len(datasets) == 1 and id(target.labels) not in excluded_tensor_ids:
-                _copy_labels(datasets[0], target, paths_by_key[key])
+        if all(_has_row_labels(dataset) and _has_same_labels(dataset, datasets[0]) for dataset in datasets):
+            for target in former_datasets[key]:
+                if _has_row_labels(target) and id(target.labels) not in excluded_tensor_ids:
+                    row_count += _copy_labels(datasets[0], target, paths_by_key[key])
+    return row_count
 
 
-def _copy_labels(source: Any, target: Any, selected_paths: set[str]) -> None:
-    """Copy a row only if one of `selected_paths` has the same labels, both in the file and in `source`.
+def _has_same_labels(first: Any, second: Any) -> bool:
+    return first is second or (
+        list(first.sample_ids) == list(second.sample_ids) and torch.equal(first.labels, second.labels)
+    )
 
-    The Task may filter out the other labels, or map them only for its selected samples.
-    """
-    if not all(_has_row_labels(dataset) for dataset in (source, target)):
-        return
+
+def _copy_labels(source: Any, target: Any, selected_paths: set[str]) -> int:
+    """Return the number of changed rows. `selected_paths` are the Task's samples of `source`."""
     if (source.labels.dtype, source.labels.shape[1:]) != (target.labels.dtype, target.labels.shape[1:]):
-        return
+        return 0
     file, values = source.get_labels_file(), source.labels.reshape(len(source.labels), -1).tolist()
     paths = list(map(str, source.sample_ids))
     labels = [(file.get_labels(path), *row) for path, row in zip(paths, values, strict=True)]
     selected = {labels[row] for row, path in enumerate(paths) if path in selected_paths}
-    row_by_path = {path: row for row, path in enumerate(paths) if labels[row] in selected}
+    omitted = {labels[row] for row, path in enumerate(paths) if path not in selected_paths}
+    accepted = selected | _find_unfiltered_labels(selected, omitted)
+    row_by_path = {path: row for row, path in enumerate(paths) if labels[row] in accepted}
     rows = torch.tensor([row_by_path.get(str(path), MISSING_ROW) for path in target.sample_ids])
+    former_labels = target.labels.clone()
     with contextlib.suppress(RuntimeError):  # The rows of an expanded tensor share their memory.
         target.labels[rows != MISSING_ROW] = source.labels[rows[rows != MISSING_ROW]]
+    return int((target.labels != former_labels).reshape(len(rows), -1).any(1).sum())
+
+
+def _find_unfiltered_labels(selected: set[_RowLabels], omitted: set[_RowLabels]) -> set[_RowLabels]:
+    """Return those of `omitted` whose value in each column is that of a selected sample, or a plain 0 or 1.
+
+    The Task may filter out other values. Return none if it may have mapped only its selected samples.
+    """
+    if any(row[0] is None or len(row[0]) != len(row) - 1 for row in selected | omitted):
+        return set()
+    selected_cells = {cell for row in selected for cell in _list_cells(row)}
+    mapped_cells = {(column, listed) for column, listed, value in selected_cells if listed != value}
+    if mapped_cells and all(listed == value for row in omitted for _, listed, value in _list_cells(row)):
+        return set()
+    return {
+        row
+        for row in omitted
+        if all(
+            (column, listed, value) in selected_cells
+            or (listed == value >= 0 and (column, listed) not in mapped_cells)
+            for column, listed, value in _list_cells(row)
+        )
+    }
+
+
+def _list_cells(row: _RowLabels) -> list[tuple[int, int, float]]:
+    """Return each column with its value in the file and in the dataset."""
+    return list(zip(range(len(row) - 1), memoryview(row[0]).cast("b"), row[1:], strict=True))
 
 
 def _has_row_labels(dataset: Any) -> bool:

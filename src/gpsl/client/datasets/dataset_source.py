@@ -14,12 +14,16 @@ from gpsl.client.datasets.load_scopes import LoadScopes
 from gpsl.client.datasets.row_fingerprints import RowFingerprints
 from gpsl.client.datasets.row_reader import RowReader, convert_base_exception
 from gpsl.client.datasets.sample_search import compute_signature
+from gpsl.client.datasets.task_snapshot import MAX_DEPTH, TaskSnapshot, TaskSnapshots
 from gpsl.client.passes.engine import ClientEngine
 from gpsl.data.dicom_patients import track_header_reads
 from gpsl.data.labels_file import LabelsFile, track_labels_files
 from gpsl.model.randomness import encode_generator_states, seed_generators
 from gpsl.model.split_rules import select_split_rules
 from gpsl.model.task import ClientContext, Task
+
+MAX_CLIENTS_FOR_DEEP_SNAPSHOT = 16
+"""Each simulated client would copy the containers of all others, so above this only attributes are copied."""
 
 
 @dataclasses.dataclass
@@ -38,8 +42,9 @@ class DatasetSource:
     scopes: LoadScopes = dataclasses.field(default_factory=LoadScopes)
     labels_files: list[LabelsFile] = dataclasses.field(default_factory=list)
     """Those that the last `load_dataset` call has opened."""
-    stored_attributes: dict[str, Any] = dataclasses.field(default_factory=dict)
-    """The attributes of the Task that the last `load_dataset` call has assigned."""
+    snapshots: TaskSnapshots = dataclasses.field(default_factory=TaskSnapshots)
+    last_snapshot: TaskSnapshot | None = None
+    """The Task's variables after the last `load_dataset` call, if that has opened a labels file."""
     _is_validation_random: bool = False
     """Whether `load_validation_dataset` itself has drawn random numbers."""
     _deterministic_epoch: int | None = None
@@ -79,6 +84,7 @@ class DatasetSource:
             previous.is_split_random,
             previous._is_validation_random,
         )
+        self.snapshots = previous.snapshots  # Both instances have the same module variables.
         self.engine.modified_dataset_types |= previous.engine.modified_dataset_types
         self._last_epoch = previous._last_epoch if previous.is_last_loaded(previous._last_epoch) else None
         if not self.engine.load_count:
@@ -120,10 +126,9 @@ class DatasetSource:
         self._try_load_validation_dataset()
         return dataset
 
-    def restore_attributes(self, former_attributes: dict[str, Any]) -> None:
-        """Undo the assignments of the last load, such as that of another split's validation side."""
-        names = self.stored_attributes.keys() & former_attributes.keys()
-        vars(self.engine.task).update({name: former_attributes[name] for name in names})
+    def invalidate_task_datasets(self) -> None:
+        """Make the next `restore_task_datasets` call `load_dataset`."""
+        self.engine.loaded_clients.discard(self.client_index)
 
     def restore_task_datasets(self) -> None:
         """Call `load_dataset` if the Task lacks what that stores for this client's validation."""
@@ -147,18 +152,18 @@ class DatasetSource:
         attributes = dict(vars(task))
         self._last_epoch, self.engine.last_loaded_epoch = None, epoch
         self.engine.load_count += 1
+        max_depth = MAX_DEPTH if len(self.engine.client_indices) <= MAX_CLIENTS_FOR_DEEP_SNAPSHOT else 0
         with (
             self.report_duration(),
             select_split_rules(self.has_former_split, self.has_indexed_parts, self.context.data_dir),
             track_labels_files() as self.labels_files,
+            self.snapshots.track_changes(task, max_depth),
             self.engine.forbid_weight_changes("load_dataset"),
             self.engine.server_values.forbid_changes("load_dataset"),
         ):
             dataset = task.load_dataset(dataclasses.replace(self.context, epoch=epoch))
         self._last_epoch = epoch
-        self.stored_attributes = {
-            name: value for name, value in vars(task).items() if attributes.get(name) is not value
-        }
+        self.last_snapshot = self.snapshots.create_snapshot(task, max_depth) if self.labels_files else None
         if any(attributes.get(name, value) is not value for name, value in vars(task).items()):
             self.engine.loaded_clients.clear()
         self.engine.loaded_clients.add(self.client_index)

@@ -46,6 +46,7 @@ from gpsl.client.datasets.sample_search import (
     has_other_samples,
     list_changed_inputs,
 )
+from gpsl.client.datasets.task_snapshot import TaskSnapshot
 from gpsl.client.datasets.use_log import USE_LOGS_DIRECTORY_NAME, UseLog, delete_old_logs, get_log_name
 from gpsl.client.former_runs import check_former_call_order, check_former_split
 from gpsl.client.passes.pass_cache import ChunkKey
@@ -94,8 +95,8 @@ class EpochData:
     """`hash_tables` of the last load that was compared with `dataset`, or that has returned it."""
     is_load_rejected: bool = False
     """Whether that load lacked samples of `dataset`."""
-    stored_attributes: dict[str, Any] = dataclasses.field(default_factory=dict)
-    """`DatasetSource.stored_attributes` of the load that has returned `dataset`."""
+    snapshot: TaskSnapshot | None = None
+    """`DatasetSource.last_snapshot` of the load that has returned `dataset`."""
     correction_count: int = 0
     """`count_corrections(labels_files)` at the last load for corrected labels."""
     correction_retry_at: float = 0.0
@@ -219,14 +220,16 @@ class OpenEpochs:
         files, has_ids = data.source.labels_files, data.current_list.ids is not None
         digest = hash_tables(files) if files and data.labels_files else data.table_digest
         needs_comparison = digest != data.table_digest or (has_corrections and data.is_load_rejected)
-        if needs_comparison and (has_ids or has_corrections):
+        if needs_comparison and (has_ids or has_corrections or self._has_overwritten_targets(data)):
             data.is_load_rejected = not self._try_replace_dataset(data, dataset)
             data.table_digest = digest
+            if data.source is not self.source and not data.is_load_rejected:
+                self.source.invalidate_task_datasets()  # Validation uses the present instance of the Task.
         elif has_ids and not data.is_load_rejected:
             with _convert_load_errors():
                 self._set_dataset(data, dataset)
         if digest != data.table_digest or data.is_load_rejected:
-            data.source.restore_attributes(data.stored_attributes)
+            data.source.snapshots.restore_snapshot(data.snapshot)
         data.record_fingerprints()
         data.content_probes = b""
         if data.allocation:
@@ -253,22 +256,28 @@ class OpenEpochs:
             except SampleListChangedError:
                 is_accepted = False
         if is_accepted or self._has_overwritten_targets(data):
-            data.source.restore_attributes(candidate.stored_attributes)
             vars(data).update(vars(candidate))
             return True
-        logger.warning(
-            "load_dataset selects other samples from the changed labels file, so epoch %d keeps its "
-            "dataset, and takes only the new `labels` of its ImageDataset",
-            data.epoch,
+        data.source.snapshots.restore_snapshot(former := data.snapshot)
+        current = candidate.snapshot
+        copied_count = matcher.copy_labels(
+            former.iterate_replaced_values(current) if former and current else ()
         )
-        matcher.copy_labels(data.stored_attributes, candidate.stored_attributes)
+        logger.warning(
+            "the dataset from the changed labels file does not match that of epoch %d, which keeps its "
+            "dataset; %d corrected rows were copied into `ImageDataset.labels`, and any other correction, "
+            "such as of a copied or cached target, waits for an epoch that is loaded later",
+            data.epoch,
+            copied_count,
+        )
         return False
 
     def _has_overwritten_targets(self, data: EpochData) -> bool:
-        """Restore the Task's attributes, and return whether the load has still changed a target."""
-        data.source.restore_attributes(data.stored_attributes)
+        """Return whether the last load has changed a probed target that `data.snapshot` does not restore."""
+        data.source.snapshots.restore_snapshot(data.snapshot)
         former = data.initial_fingerprints
         current = compute_fingerprints(data.loader, list(former))
+        data.source.snapshots.restore_snapshot(data.source.last_snapshot)
         return any(value[HASH_BYTES:] != former[row][HASH_BYTES:] for row, value in current.items())
 
     def set_training_epoch(self, epoch: int) -> None:
@@ -318,10 +327,17 @@ class OpenEpochs:
         is_current = self.source.is_last_loaded(data.epoch) and not data.needs_load
         if is_current and data.call_count == self.source.call_count:
             return data
+        if is_current and data.source is not self.source and not self.source.has_shared_task:
+            self._restore_adopted_variables(data)
         if not is_current or self._has_changed(data):
             self._repeat_load(data)
         data.call_count = self.source.call_count
         return data
+
+    def _restore_adopted_variables(self, data: EpochData) -> None:
+        """A load of the present instance of the Task, for validation, may have read other tables."""
+        if data.is_load_rejected or hash_tables(self.source.labels_files) != data.table_digest:
+            data.source.snapshots.restore_snapshot(data.snapshot)
 
     def open_allocation(self, allocation: Allocation) -> EpochData:
         """Return the data of `allocation`, which is not necessarily selected."""
@@ -428,7 +444,7 @@ class OpenEpochs:
             samples = SampleList.from_dataset(loader.row_count, ids, self.salt)
             data.needs_use_log, data.parts = needs_use_log(dataset, ids), find_dataset_parts(dataset, ids)
         data.dataset, data.loader, data.current_list = dataset, loader, samples
-        data.stored_attributes = data.source.stored_attributes if data.labels_files else {}
+        data.snapshot = data.source.last_snapshot
 
     def _has_changed(self, data: EpochData) -> bool:
         """Return whether `load_validation_dataset` or another simulated client has changed `data`."""

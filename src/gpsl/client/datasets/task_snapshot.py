@@ -1,0 +1,214 @@
+"""Restores the variables that a `load_dataset` call has left, such as a table that its dataset reads.
+
+A snapshot has shallow copies of the namespaces, containers and arrays that the Task's own code can reach.
+It restores only the entries that a later call has changed, so other state of the Task stays current.
+"""
+
+import collections
+import contextlib
+import sys
+import types
+import weakref
+from collections.abc import Iterable, Iterator
+from typing import Any
+
+import numpy as np
+import torch
+
+MAX_DEPTH = 6
+MAX_COPY_COUNT = 10_000
+MAX_SEARCHED_ITEM_COUNT = 1024
+"""A larger container is copied, but its items are not searched for further containers."""
+MAX_ARRAY_BYTES = 8 * 2**20
+"""For all arrays of one snapshot."""
+_MISSING = object()
+
+
+class _EntriesCopy:
+    """The items of a dict or a list, the attributes of another object, or the value of a closure's cell."""
+
+    def __init__(self, owner: Any) -> None:
+        self.owner = owner
+        self.entries = self._read_entries()
+
+    def find_changed_keys(self) -> set[Any]:
+        former, current = self.entries, self._read_entries()
+        if isinstance(former, list):
+            if len(former) != len(current):
+                return set(range(max(len(former), len(current))))
+            return {index for index, value in enumerate(current) if value is not former[index]}
+        keys = former.keys() | current.keys()
+        return {key for key in keys if former.get(key, _MISSING) is not current.get(key, _MISSING)}
+
+    def get_value_pair(self, other: "_EntriesCopy", key: Any) -> tuple[Any, Any]:
+        if isinstance(self.entries, list):
+            return self.entries[key : key + 1], other.entries[key : key + 1]
+        return self.entries.get(key), other.entries.get(key)
+
+    def restore_keys(self, keys: set[Any]) -> None:
+        owner, entries = self.owner, self.entries
+        if isinstance(owner, list):
+            is_resized = len(owner) != len(entries)
+            owner[:] = [value if is_resized or i in keys else owner[i] for i, value in enumerate(entries)]
+        elif isinstance(owner, type | types.CellType):
+            for key in keys & entries.keys():
+                setattr(owner, key, entries[key])
+        elif not isinstance(owner, dict) or "__builtins__" in owner:
+            namespace = owner if isinstance(owner, dict) else vars(owner)
+            namespace.update({key: entries[key] for key in keys & entries.keys()})
+        else:  # The order of the keys may be that of the samples.
+            items = {key: value for key, value in entries.items() if key in keys or key in owner}
+            items |= {key: value for key, value in owner.items() if key not in keys}
+            owner.clear()
+            owner.update(items)
+
+    def _read_entries(self) -> Any:
+        if isinstance(self.owner, types.CellType):
+            with contextlib.suppress(ValueError):
+                return {"cell_contents": self.owner.cell_contents}
+            return {}
+        if isinstance(self.owner, list):
+            return list(self.owner)
+        if isinstance(self.owner, dict):
+            return dict(dict.items(self.owner))  # A subclass may load its values lazily.
+        return dict(vars(self.owner))
+
+
+class _ArrayCopy:
+    def __init__(self, owner: Any, array: Any) -> None:
+        """`array` shares its memory with `owner`."""
+        self.owner, self._array, self._values = owner, array, array.copy()
+
+    def find_changed_keys(self) -> set[Any]:
+        return set() if self._array.tobytes() == self._values.tobytes() else {...}
+
+    def restore_keys(self, keys: set[Any]) -> None:
+        with contextlib.suppress(ValueError):  # The array is read-only, or has another shape.
+            self._array[...] = self._values
+
+
+class TaskSnapshot:
+    def __init__(self, task: object, max_depth: int = MAX_DEPTH) -> None:
+        self._packages = {base.__module__.partition(".")[0] for base in type(task).__mro__}
+        self._copies: dict[int, _EntriesCopy | _ArrayCopy] = {}
+        self._array_byte_count = 0
+        self.changed_keys: dict[int, set[Any]] = {}
+        """The entries that later loads have changed, by the id of their owner."""
+        queue, visited = collections.deque[tuple[Any, int]]([(task, 0)]), {id(task): task}
+        while queue and len(self._copies) < MAX_COPY_COUNT:
+            value, depth = queue.popleft()
+            for child in self._copy_value(value, is_task=not depth):
+                if depth < max_depth and id(child) not in visited:
+                    visited[id(child)] = child
+                    queue.append((child, depth + 1))
+
+    def find_changes(self) -> dict[int, set[Any]]:
+        return {
+            owner_id: keys for owner_id, copy in self._copies.items() if (keys := copy.find_changed_keys())
+        }
+
+    def add_changes(self, changes: dict[int, set[Any]]) -> None:
+        for owner_id in changes.keys() & self._copies.keys():
+            self.changed_keys.setdefault(owner_id, set()).update(changes[owner_id])
+
+    def restore_changes(self) -> None:
+        for owner_id, keys in self.changed_keys.items():
+            self._copies[owner_id].restore_keys(keys)
+
+    def iterate_replaced_values(self, later: "TaskSnapshot") -> Iterator[tuple[Any, Any]]:
+        """Yield each changed entry with its value in `later`. Containers yield their items."""
+        for owner_id, keys in self.changed_keys.items():
+            former, current = self._copies[owner_id], later._copies.get(owner_id)
+            if isinstance(former, _EntriesCopy) and isinstance(current, _EntriesCopy):
+                for key in keys if len(keys) <= MAX_SEARCHED_ITEM_COUNT else ():
+                    yield from _iterate_item_pairs(*former.get_value_pair(current, key), MAX_DEPTH)
+
+    def _copy_value(self, value: Any, is_task: bool) -> Iterable[Any]:
+        """Return the objects that `value` refers to."""
+        value_type = type(value)
+        if value_type in (np.ndarray, torch.Tensor):
+            self._copy_array(value)
+            return ()
+        if issubclass(value_type, tuple):
+            return value if len(value) <= MAX_SEARCHED_ITEM_COUNT else ()
+        if value_type in (types.MethodType, staticmethod, classmethod):
+            return [value.__func__]
+        if value_type is types.FunctionType:
+            is_own = self._is_task_module(value.__module__)
+            return [value.__globals__, *(value.__closure__ or ())] if is_own else ()
+        if issubclass(value_type, type):
+            is_copied, bases = self._is_task_module(value.__module__), value.__bases__
+        elif value_type is types.ModuleType:
+            is_copied, bases = self._is_task_module(value.__name__), ()
+        elif issubclass(value_type, dict | list | types.CellType | types.SimpleNamespace):
+            is_copied, bases = True, ()
+        else:
+            is_own = is_task or self._is_task_module(value_type.__module__)
+            is_copied, bases = is_own and bool(value_type.__dictoffset__), (value_type,)
+        if not is_copied:
+            return ()
+        self._copies[id(value)] = copy = _EntriesCopy(value)
+        if len(entries := copy.entries) > MAX_SEARCHED_ITEM_COUNT:
+            return bases
+        if isinstance(entries, dict):
+            entries = [
+                item for key, item in entries.items() if not (type(key) is str and key == "__builtins__")
+            ]
+        return [*bases, *entries]
+
+    def _copy_array(self, value: Any) -> None:
+        with contextlib.suppress(TypeError, RuntimeError):  # NumPy has no view of this tensor.
+            array = value.numpy() if torch.is_tensor(value) else value
+            if self._array_byte_count + array.nbytes <= MAX_ARRAY_BYTES:
+                self._array_byte_count += array.nbytes
+                self._copies[id(value)] = _ArrayCopy(value, array)
+
+    def _is_task_module(self, name: object) -> bool:
+        """Return False for the standard library, gpsl, and installed packages other than the Task's."""
+        package = str(name).partition(".")[0]
+        if package == "gpsl" or package in sys.stdlib_module_names:
+            return False
+        path = getattr(sys.modules.get(package), "__file__", None) or ""
+        return package in self._packages or "-packages" not in path
+
+
+class TaskSnapshots:
+    """Tells the snapshots that are still in use which entries a load has changed."""
+
+    def __init__(self) -> None:
+        self._snapshots = weakref.WeakSet[TaskSnapshot]()
+
+    def create_snapshot(self, task: object, max_depth: int) -> TaskSnapshot:
+        self._snapshots.add(snapshot := TaskSnapshot(task, max_depth))
+        return snapshot
+
+    @contextlib.contextmanager
+    def track_changes(self, task: object, max_depth: int) -> Iterator[None]:
+        initial = TaskSnapshot(task, max_depth) if self._snapshots else None
+        try:
+            yield
+        finally:
+            if initial:
+                self._add_changes(initial.find_changes())
+
+    def restore_snapshot(self, snapshot: TaskSnapshot | None) -> None:
+        if snapshot:
+            snapshot.restore_changes()
+            self._add_changes(snapshot.changed_keys)
+
+    def _add_changes(self, changes: dict[int, set[Any]]) -> None:
+        for snapshot in self._snapshots:
+            snapshot.add_changes(changes)
+
+
+def _iterate_item_pairs(former: Any, current: Any, max_depth: int) -> Iterator[tuple[Any, Any]]:
+    if isinstance(former, dict) and isinstance(current, dict):
+        pairs: Iterable[tuple[Any, Any]] = ((value, current.get(key)) for key, value in former.items())
+    elif isinstance(former, list | tuple) and isinstance(current, list | tuple):
+        pairs = zip(former, current, strict=False)
+    else:
+        yield former, current
+        return
+    if max_depth and len(former) <= MAX_SEARCHED_ITEM_COUNT:
+        for pair in pairs:
+            yield from _iterate_item_pairs(*pair, max_depth - 1)
