@@ -18,7 +18,7 @@ If a load has read other tables than the last one, `DatasetMatcher` compares its
 
 - If no sample is missing, the epoch takes the new dataset. Without ids, a `Subset` restores the former rows.
 - Otherwise it keeps its dataset, the Task's attributes are restored, and the new `labels` are copied by path. A row is copied only if a selected sample has the same labels, both in the file and after the Task's mapping, so no label bypasses a filter.
-- If the load has changed a probed target of the kept dataset, as through a module variable, the epoch takes the new dataset even so. That can drop samples, or the rest of an epoch without ids.
+- If the load has changed a probed target of the kept dataset, as through a module variable, the epoch takes the new dataset even so. That can drop samples, or the rest of an epoch without ids. [A later fix](rejected-load-overwrites-shared-table.md) restores such variables.
 - Open epochs with a labels file stay in memory. A correction always withdraws the stored validation rows that it may concern.
 
 | Option | Result |

@@ -130,7 +130,7 @@ class TaskSnapshot:
             self._copy_array(value)
             return ()
         if issubclass(value_type, tuple):
-            return value if len(value) <= MAX_SEARCHED_ITEM_COUNT else ()
+            return list(value) if len(value) <= MAX_SEARCHED_ITEM_COUNT else ()
         if value_type in (types.MethodType, staticmethod, classmethod):
             return [value.__func__]
         if value_type is types.FunctionType:

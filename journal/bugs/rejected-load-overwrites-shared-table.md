@@ -1,0 +1,32 @@
+# A rejected load overwrote the Task's table, and corrections missed a kept dataset
+
+Found by an independent test of [the rewrite](repeated-load-guesses-alignment.md). The first five cases were its regressions.
+
+| Case | Symptom | Cause |
+| --- | --- | --- |
+| `shared_table_shifts_rare_targets` | Positive labels trained on the neighbouring images. | The load overwrote a dict, and 17 probes missed the shift. |
+| `shared_table_blocks_run_after_correction` | A healthy client lost its epoch. | The probes saw it, so the rejected dataset was installed. |
+| `correction_redraws_validation_split_in_dict` | 7 of 40 samples were validated. | Only direct attributes of the Task were restored. |
+| `redrawn_split_keeps_obsolete_multi_label_vectors` | Over half of the validation labels stayed obsolete. | A copied row needed a selected sample with its whole vector. |
+| `two_image_datasets_miss_corrections` | No correction arrived. | Labels were copied only from a single dataset. |
+| `removal_of_added_row_rejects_corrections` | Later corrections bypassed the Task. | The epoch's first table never had the removed row. |
+| `continuation_validates_obsolete_labels` | Evaluations kept obsolete labels. | Only the former instance of the Task repeated its load. |
+
+**Fix.** After a load that opens a labels file, a `TaskSnapshot` takes shallow copies of the attributes, module variables, closures, dicts, lists and small arrays that the Task's code can reach. An epoch that keeps its dataset restores the entries that later loads have changed, for all rows. That also holds without ids after only an added row, and after the validation load of a continuation.
+
+Labels are accepted column by column, and copied from several datasets if those agree. An accepted correction in an adopted epoch makes validation load again. The warning counts the copied rows.
+
+| Option | Result |
+| --- | --- |
+| Record each row's target before a load, with a blank image | Not built: a caching wrapper would keep the blank image, and its transforms would run on every row. |
+| Probe more rows | Not built: detection alone costs the epoch. |
+
+**Cost.** Two snapshots for each such load, and one in memory for each open epoch: 8 bytes for each list item, and at most 8 MiB of arrays. The time was not measured.
+
+**Open.** Each has a README line.
+
+- A table in a file, in a library's object that is changed in place, or in a larger array that is overwritten, is not restored. Above 16 simulated clients, only attributes are. Only the probes guard these. An `xfail` test shows the file.
+- `caching_wrapper_misses_corrections`: a cached row does not show its image. It has a script and an `xfail` test.
+- After a continuation, a rejected correction does not reach the stored validation split. No test shows this.
+
+**Tests.** tests/client/test_label_changes.py and tests/client/test_repeated_load.py.
