@@ -369,11 +369,20 @@ def test_removal_of_an_added_row_does_not_reject_corrections(tmp_path):
     assert compute_activations(worker, allocation, 0) is None
 
 
-def test_continued_epoch_without_ids_corrects_the_stored_validation_split(tmp_path):
+@pytest.mark.parametrize(
+    "is_redrawn",
+    [
+        False,
+        pytest.param(
+            True, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+        ),
+    ],
+)
+def test_continued_epoch_without_ids_corrects_the_stored_validation_split(tmp_path, is_redrawn):
     def start_task(**settings):
         def load_dataset(_):
             worker._engine.task.validation = Wrapper(load_images(tmp_path, "labels.csv"))
-            return Wrapper(load_images(tmp_path, "labels.csv"))
+            return Wrapper(split_randomly(load_images(tmp_path, "labels.csv")))
 
         worker = start_worker(tmp_path, load_dataset=load_dataset, **settings)
         worker._engine.task.load_validation_dataset = lambda _: worker._engine.task.validation
@@ -383,7 +392,7 @@ def test_continued_epoch_without_ids_corrects_the_stored_validation_split(tmp_pa
     open_epoch(worker := start_task(), 0)
     (successor := start_task(epochs=2)).adopt_datasets(worker)
     successor._source.load_validation_dataset()
-    clinic.labels = dict.fromkeys(clinic.labels, 1)
+    clinic.labels = dict.fromkeys([*clinic.labels, *clinic.spare_names[:is_redrawn]], 1)
     clinic.write_tables()
     successor._epochs.update_labels()
     assert {labels[0].item() for _, labels in successor._source.load_validation_dataset()} == {1}

@@ -149,7 +149,7 @@ class TaskSnapshot:
             return ()
         self._copies[id(value)] = copy = _EntriesCopy(value)
         if len(entries := copy.entries) > MAX_SEARCHED_ITEM_COUNT:
-            return bases
+            return list(bases)
         if isinstance(entries, dict):
             entries = [
                 item for key, item in entries.items() if not (type(key) is str and key == "__builtins__")
