@@ -20,6 +20,10 @@ from tests.training.test_late_changes import CountingTask, assert_same_weights, 
 
 logger = logging.getLogger(__name__)
 
+COUNTER_IS_RESET = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a failover resets what a dataset's `__getitem__` changes"
+)
+
 
 @functools.cache
 def get_total():
@@ -90,8 +94,10 @@ class DatasetTask(CountingTask):
         return loss * self.samples[0]
 
 
-@pytest.mark.parametrize("dataset_class", [CyclingSamples, LastSampleCache])
-def test_failover_restores_a_counter_of_getitem_but_not_the_index_of_its_cache(dataset_class):
+@pytest.mark.parametrize(
+    "dataset_class", [pytest.param(CyclingSamples, marks=COUNTER_IS_RESET), LastSampleCache]
+)
+def test_dataset_that_getitem_changes_continues_after_a_failover(dataset_class):
     assert_same_weights(DatasetTask, dataset=dataset_class.__name__)
 
 
@@ -156,11 +162,64 @@ class FirstLoadShard(FunctionShard):
         return float(self.buffer[index])
 
 
-LATE_DATASETS = {
+class SequentialReader(Dataset):
+    def __init__(self):
+        self.file, self.position = io.BytesIO(bytes(range(1, 100))), 0
+
+    def __getitem__(self, index):
+        row = self.file.read(1)
+        self.position += 1
+        while self.position <= index:
+            row = self.file.read(1)
+            self.position += 1
+        return row[0] / 10
+
+
+class SeekingReader(SequentialReader):
+    def seek(self, index):
+        self.file.seek(index)
+        self.position = index
+
+    def __getitem__(self, index):
+        if index != self.position:
+            self.seek(index)
+        self.position += 1
+        return self.file.read(1)[0] / 10
+
+
+class UpdatedShard(Dataset):
+    def __init__(self):
+        self.shard_index, self.rows = -1, {}
+
+    def update(self, shard_index):
+        self.rows.update({100 * shard_index + index: index / 10 for index in range(100)})
+
+    def __getitem__(self, index):
+        if index // 100 != self.shard_index:
+            self.shard_index = index // 100
+            self.update(self.shard_index)
+        return self.rows[index]
+
+
+class StepIndexTask(DatasetTask):
+    def change_loss(self, loss):
+        return loss * self.samples[self.step]
+
+
+@pytest.mark.parametrize("dataset_class", [SequentialReader, SeekingReader, UpdatedShard])
+def test_dataset_that_tracks_its_file_position_or_shard_reads_the_same_rows_after_a_failover(dataset_class):
+    expected = build_run(StepIndexTask, dataset=dataset_class.__name__).train_windows()
+    run = build_run(StepIndexTask, dataset=dataset_class.__name__)
+    assert_weights_close(run.train_windows(before_window=restart_process_late), expected, 0)
+
+
+COUNTING_DATASETS = {
     "logging counter": LoggingCounter,
     "counter beside a cache": CounterBesideCache,
     "subset": lambda: Subset(CyclingSamples(), [0]),
     "concatenation": lambda: ConcatDataset([Subset(CyclingSamples(), [0])]),
+}
+SHARDED_DATASETS = {
     "shard that a function loads": FunctionShard,
     "shard that readinto loads": StreamShard,
     "shard of the first load": FirstLoadShard,
@@ -170,13 +229,16 @@ LATE_DATASETS = {
 class LateDatasetTask(CountingTask):
     def __init__(self):
         super().__init__()
-        self.samples = LATE_DATASETS[self.config["dataset"]]()
+        self.samples = (COUNTING_DATASETS | SHARDED_DATASETS)[self.config["dataset"]]()
 
     def change_loss(self, loss):
         return loss * self.samples[0]
 
 
-@pytest.mark.parametrize("dataset_name", LATE_DATASETS)
+@pytest.mark.parametrize(
+    "dataset_name",
+    [*(pytest.param(name, marks=COUNTER_IS_RESET) for name in COUNTING_DATASETS), *SHARDED_DATASETS],
+)
 def test_dataset_that_only_late_steps_read_continues_after_a_failover(dataset_name):
     expected = build_run(LateDatasetTask, dataset=dataset_name).train_windows()
     run = build_run(LateDatasetTask, dataset=dataset_name)

@@ -50,7 +50,7 @@ def is_result_unread(names: Set[str], codes: Set[types.CodeType]) -> bool:
 
 def _is_result_only_logged(names: Set[str], codes: Set[types.CodeType]) -> bool:
     flow = ValueFlow(codes)
-    statements = flow.find_dependents(names).statements
+    statements = flow.find_dependents(names)
     own_keys: set[object] = set(names)
     for statement in statements:
         match statement.node:

@@ -90,7 +90,7 @@ class CodeSearch:
         """All that the code can obtain, by id."""
         self._uses: dict[Hashable, dict[str, int]] = {}
         """By scope: a class, the id of a dict of variables, or a constant."""
-        self.task, self._skipped_codes = task, skipped_codes
+        self._task, self._skipped_codes = task, skipped_codes
         self._module_classes = {cls for module in modules.values() for cls in type(module).__mro__}
         self._visited: set[Hashable] = set()
         self._library_object_ids: set[int] = set()
@@ -261,13 +261,13 @@ class CodeSearch:
         ids = self._library_object_ids
         if id(value) in ids or not self._is_library(type(value).__module__):
             return True
-        if len(ids) < MAX_LIBRARY_OBJECTS and not is_process_local(value, self.task):
+        if len(ids) < MAX_LIBRARY_OBJECTS and not is_process_local(value, self._task):
             ids.add(id(value))
         return id(value) in ids
 
     def _is_library(self, module_name: str) -> bool:
         is_container = module_name.partition(".")[0] in UNSEARCHED_PACKAGES  # Such as `argparse.Namespace`.
-        return not (is_container or is_user_module(module_name, type(self.task)))  # type: ignore[arg-type]
+        return not (is_container or is_user_module(module_name, type(self._task)))  # type: ignore[arg-type]
 
 
 def list_used_names(namespace: SearchedNamespace, uses: Mapping[str, int]) -> list[str]:

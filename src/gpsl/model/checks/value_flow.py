@@ -61,13 +61,6 @@ class Statement(NamedTuple):
         return nodes
 
 
-class Dependents(NamedTuple):
-    keys: set[Key]
-    statements: set[Statement]
-    conditional_statements: set[Statement]
-    """Those of `statements` that run under a condition on the value."""
-
-
 class ValueFlow:
     def __init__(self, codes: Iterable[types.CodeType]) -> None:
         nodes = (x for code in codes for x in parse_functions(code.co_filename).get(code.co_firstlineno, ()))
@@ -82,32 +75,27 @@ class ValueFlow:
                 for key in self._list_read_keys(statement.list_nodes(), function):
                     self._readers[key].append(statement)
 
-    def has_function(self, name: str) -> bool:
-        return name in self._functions
-
     def get_key(self, node: ast.AST, function: Function) -> Key:
         is_local = isinstance(node, ast.Name) and node.id in self._local_names[function]
         return (function, get_name(node)) if is_local else get_name(node)
 
-    def find_dependents(self, names: Iterable[str]) -> Dependents:
-        result = Dependents(set(), set(), set())
+    def find_dependents(self, names: Iterable[str]) -> set[Statement]:
+        visited_keys, dependents = set[Key](), set[Statement]()
         pending_keys: list[Key] = list(names)
         while pending_keys:
-            if (key := pending_keys.pop()) in result.keys or not key:
+            if (key := pending_keys.pop()) in visited_keys or not key:
                 continue
-            result.keys.add(key)
+            visited_keys.add(key)
             for reader in self._readers.get(key, ()):
                 pending_keys += self._iterate_parameters(reader, key)
-                conditional = self._list_conditional_statements(reader)
-                result.conditional_statements.update(conditional)
-                for statement in {reader, *conditional} - result.statements:
-                    result.statements.add(statement)
+                for statement in {reader, *self._list_conditional_statements(reader)} - dependents:
+                    dependents.add(statement)
                     pending_keys += self._iterate_written_keys(statement)
-        return result
+        return dependents
 
     def can_affect_result(self, name: str) -> bool:
         """Return whether `name` can reach a result or an argument of the functions that other code calls."""
-        for statement in self.find_dependents([name]).statements:
+        for statement in self.find_dependents([name]):
             function_name = getattr(statement.function, "name", "<lambda>")
             is_entry = function_name in ("forward", "backward") or function_name not in self._readers
             if is_entry and _returns_value(statement):

@@ -10,7 +10,6 @@ from gpsl.model.checks.code_patterns import is_image_cache
 from gpsl.model.checks.code_search import CodeSearch
 from gpsl.model.checks.name_uses import Use, list_bytecode_uses, list_name_uses
 from gpsl.model.object_kinds import DATASET_STATE_NAMES, is_user_module, list_slot_names
-from gpsl.model.state.load_counters import register_load_counters
 
 
 def register_dataset_state(step_code: CodeSearch, task_class: type) -> None:
@@ -20,8 +19,6 @@ def register_dataset_state(step_code: CodeSearch, task_class: type) -> None:
         kind: Any = owner if isinstance(owner, type) else type(owner)
         if Dataset not in kind.__mro__:
             continue
-        if owner is not kind:
-            register_load_counters(owner, step_code.task)
         for name, use in step_code.list_uses(namespace.scopes).items():
             value = namespace.values.get(name)
             is_empty = isinstance(value, list | dict | set | deque) and not value
