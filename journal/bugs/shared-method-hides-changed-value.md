@@ -15,8 +15,11 @@ Comparing the client half's outputs before and after the change would be exact, 
 
 **Failed attempts.** Watching such a name after any read paused a run whose halves share a logger. Requiring a parameter with a false default did not separate the two kinds.
 An independent test found both faults: `shared_logger_with_optional_step_pauses_run` and `shared_method_variants_hide_schedule`. 0.5.0 had paused the latter's `fill_`.
+Accepting a condition on any parameter then paused more ordinary Tasks, as another independent test showed: `shared_scratch_value_under_flag_pauses_run` and `shared_meter_with_builtin_name_pauses_run`.
+So the flow now omits an attribute that is assigned before each of its reads, a builtin or library function that shares a name with a helper's member, and an assignment to an entry of a dict literal that the caller passes.
 
 **Limit.** A write under any other condition looks like a cache or a log, and stays unwatched. The flow is by names, so a logged attribute that shares its name with one that the output reads is watched too.
+So is a scratch attribute that one method assigns and another reads, and a value that decides how a logger changes a dict in a caller's variable. These pause the run.
 
 **Test.** tests/replica/trainer/test_shared_methods.py, tests/model/test_value_flow.py.
 

@@ -1,6 +1,7 @@
 """Whether a helper's attribute can reach the result or the argument of the layer that calls the helper."""
 
 import pytest
+import torch
 from torch import nn
 
 from gpsl.model.checks.value_flow import ValueFlow
@@ -31,6 +32,28 @@ class AffectingHelpers:
         inputs = inputs * 2
         return inputs
 
+    def read_after_branch(self, inputs, step):
+        if step:
+            self.step = step
+        return inputs * self.step
+
+    def read_before_assignment(self, inputs, step):
+        if step:
+            self.step = max(self.step, step)
+            return inputs * self.step
+
+    def read_other_object(self, inputs, step):
+        self.step = step
+        return inputs * self.step * self.schedule.step
+
+    def read_in_hook(self, inputs, step):
+        self.step = step
+        inputs.register_hook(lambda gradient: gradient * self.step)
+
+    def scale_entries(self, features):
+        for key in features:
+            features[key] = features[key] * self.step
+
 
 class LoggingHelpers:
     def print_periodically(self, inputs):
@@ -53,3 +76,45 @@ class LoggingHelpers:
 def test_only_a_value_that_reaches_a_tensor_affects_the_result(helper_class, name):
     flow = ValueFlow([getattr(helper_class, name).__code__])
     assert flow.can_affect_result("step") == (helper_class is AffectingHelpers)
+
+
+class Logger:
+    def log(self, metrics):
+        metrics["step"] = self.step
+        return metrics
+
+    def scale_entry(self, features):
+        features["inputs"] *= self.step
+
+
+class AffectingLayers:
+    def pass_variable(self, inputs):
+        features = {}
+        self.logger.log(features)
+        return inputs * sum(features.values())
+
+    def use_record(self, inputs):
+        return inputs * sum(self.logger.log({}).values())
+
+    def pass_tensor_in_literal(self, inputs):
+        self.logger.scale_entry({"inputs": inputs})
+        return inputs
+
+
+class LoggingLayers:
+    def call_library_function_of_same_name(self, inputs):
+        self.logger.log({"norm": inputs.norm().item()})
+        return torch.log(inputs)
+
+
+@pytest.mark.parametrize(
+    ("layer_class", "name"),
+    [(x, name) for x in (AffectingLayers, LoggingLayers) for name in vars(x) if not name.startswith("_")],
+)
+def test_entry_that_a_logger_writes_affects_the_result_only_if_the_layer_can_read_it(layer_class, name):
+    layer_code = getattr(layer_class, name).__code__
+    methods = [
+        method for method in (Logger.log, Logger.scale_entry) if method.__name__ in layer_code.co_names
+    ]
+    flow = ValueFlow([layer_code, *(method.__code__ for method in methods)])
+    assert flow.can_affect_result("step") == (layer_class is AffectingLayers)

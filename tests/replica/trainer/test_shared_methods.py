@@ -163,6 +163,57 @@ class CallLogger(Schedule):
         return 1
 
 
+class ScratchUnderFlag(Schedule):
+    def get_factor(self, step=1):
+        if step:
+            self.step = step
+            return self.step / step
+        return 1
+
+
+class ScratchAfterExit(Schedule):
+    def get_factor(self, step=1):
+        if not step:
+            return 1
+        self.step = step
+        return self.step / step
+
+
+class BuiltinNameMeter(Schedule):
+    sum = 0
+
+    def get_factor(self, step=1):
+        if step > 0:
+            self.sum += step
+        return sum([0.5, 0.5])
+
+
+class RecordLogger(Schedule):
+    def log(self):
+        return {"step": self.step}
+
+    def get_factor(self, step=None):
+        if step is not None:
+            self.step = step
+        self.log()
+        return 1 + torch.log(torch.ones(()))
+
+
+class RoundingLogger(Schedule):
+    def round_metrics(self, metrics):
+        if self.step % 2:
+            return
+        for key in metrics:
+            metrics[key] = round(metrics[key], 3)
+        print(metrics)
+
+    def get_factor(self, step=None):
+        if step is not None:
+            self.step = step
+        self.round_metrics({"norm": 0.5})
+        return 1
+
+
 class ScaledLayer(nn.Linear):
     def forward(self, inputs):
         return super().forward(inputs) * self.schedule.get_factor()
@@ -210,7 +261,20 @@ def test_write_that_only_the_steps_argument_selects_pauses_the_run(monkeypatch, 
 
 
 @pytest.mark.parametrize(
-    "schedule_class", [LazyTable, GrowingTable, ScratchValue, CallLogger, StepLogger, SumLogger]
+    "schedule_class",
+    [
+        LazyTable,
+        GrowingTable,
+        ScratchValue,
+        CallLogger,
+        StepLogger,
+        SumLogger,
+        ScratchUnderFlag,
+        ScratchAfterExit,
+        BuiltinNameMeter,
+        RecordLogger,
+        RoundingLogger,
+    ],
 )
 def test_cache_or_log_that_a_step_fills_through_a_shared_method_is_accepted(schedule_class):
     first, second = (build_run(SharedMethodTask, schedule=schedule_class.__name__) for _ in range(2))

@@ -5,12 +5,15 @@ The analysis is by names, so attributes, keys and global variables that have one
 """
 
 import ast
+import builtins
+import math
 import re
 import types
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
+import numpy as np
 import torch
 
 from gpsl.model.checks.hidden_state import parse_functions
@@ -20,7 +23,11 @@ LOG_WRITER_NAMES = frozenset(
     | {"add_scalar", "add_scalars", "add_histogram"}
 )
 RECEIVER_NAMES = ("self", "cls")
+_DEFERRING_NODE_TYPES = (ast.FunctionDef, ast.Lambda, ast.Yield, ast.YieldFrom)
+"""Code with these can run after a step's write, as a gradient hook does."""
+_ENTRY_NAMES = ("forward", "backward")
 _LIBRARY_NAMES = ("torch", "nn", "F", "np", "numpy")
+_FUNCTION_MODULES = {"torch": torch, "F": torch.nn.functional, "np": np, "numpy": np, "math": math}
 
 Function = ast.FunctionDef | ast.Lambda
 Key = str | tuple[Function, str]
@@ -66,6 +73,10 @@ class ValueFlow:
         nodes = (x for code in codes for x in parse_functions(code.co_filename).get(code.co_firstlineno, ()))
         self._statements = {x: _list_statements(x) for x in nodes if isinstance(x, Function)}
         self._local_names = {function: _list_local_names(function) for function in self._statements}
+        declarations = (x for function in self._statements for x in ast.walk(function))
+        self._shared_names = {
+            name for x in declarations if isinstance(x, ast.Global | ast.Nonlocal) for name in x.names
+        }
         self._functions = defaultdict[str, list[Function]](list)
         self._readers = defaultdict[Key, list[Statement]](list)
         for function in self._statements:
@@ -95,9 +106,11 @@ class ValueFlow:
 
     def can_affect_result(self, name: str) -> bool:
         """Return whether `name` can reach a result or an argument of the functions that other code calls."""
+        if all(_reads_only_after_assignment(reader, name) for reader in self._readers.get(name, ())):
+            return False
         for statement in self.find_dependents([name]):
             function_name = getattr(statement.function, "name", "<lambda>")
-            is_entry = function_name in ("forward", "backward") or function_name not in self._readers
+            is_entry = function_name in _ENTRY_NAMES or function_name not in self._readers
             if is_entry and _returns_value(statement):
                 return True
             argument_names = _list_argument_aliases(statement.function)
@@ -107,16 +120,31 @@ class ValueFlow:
             for node in statement.list_stored_nodes():
                 is_rebinding = is_assignment and isinstance(getattr(node, "ctx", None), ast.Store)
                 is_in_place = not (is_rebinding and isinstance(node, ast.Name))
-                if is_in_place and get_name(get_root(node)) in argument_names:
+                is_temporary = is_rebinding and self._is_entry_of_dict_literal(node, statement.function)
+                if is_in_place and not is_temporary and get_name(get_root(node)) in argument_names:
                     return True
         return False
+
+    def _is_entry_of_dict_literal(self, node: ast.expr, function: Function) -> bool:
+        """Return whether `node` is `parameter[key]`, and all calls pass only dict literals and constants."""
+        name, owner = getattr(function, "name", ""), getattr(node, "value", None)
+        if not isinstance(node, ast.Subscript) or not isinstance(owner, ast.Name) or name in _ENTRY_NAMES:
+            return False
+        variables = (x for x in ast.walk(function) if isinstance(x, ast.Name) and x.id == owner.id)
+        if any(isinstance(x.ctx, ast.Store) for x in variables):
+            return False
+        nodes = [x for reader in self._readers.get(name, ()) for x in reader.list_nodes()]
+        callees = {x.func for x in nodes if isinstance(x, ast.Call) and _passes_only_literals(x)}
+        references = {x for x in nodes if get_name(x) == name}
+        return bool(references) and references <= callees
 
     def _list_read_keys(self, nodes: Iterable[ast.AST], function: Function) -> set[Key]:
         nodes = list(nodes)
         reads = [node for node in nodes if isinstance(getattr(node, "ctx", None), ast.Load)]
         reads += (node.target for node in nodes if isinstance(node, ast.AugAssign))
-        tensor_methods = {x.func for x in nodes if isinstance(x, ast.Call) and self._is_tensor_method(x.func)}
-        keys = {self.get_key(node, function) for node in reads if node not in tensor_methods}
+        callees = (x.func for x in nodes if isinstance(x, ast.Call))
+        library_callees = {x for x in callees if self._is_library_function(x, function)}
+        keys = {self.get_key(node, function) for node in reads if node not in library_callees}
         for node in nodes:
             match node:
                 case ast.Call(ast.Name("getattr"), [_, ast.Constant(str(name)), *_]):
@@ -125,10 +153,18 @@ class ValueFlow:
                     keys.add(name)
         return keys
 
-    def _is_tensor_method(self, node: ast.expr) -> bool:
-        """`x.sum()` does not read a meter's `sum`."""
-        is_known = get_name(node) in self._functions
-        return isinstance(node, ast.Attribute) and hasattr(torch.Tensor, node.attr) and not is_known
+    def _is_library_function(self, node: ast.expr, function: Function) -> bool:
+        """`x.sum()` and `sum(x)` do not read a meter's `sum`, and `torch.log(x)` calls no logger's `log`."""
+        match node:
+            case ast.Name(name) if name not in self._functions and name not in self._shared_names:
+                return hasattr(builtins, name) and name not in self._local_names[function]
+            case ast.Attribute(ast.Name(owner), name) if (
+                owner in _FUNCTION_MODULES.keys() - self._local_names[function]
+            ):
+                return hasattr(_FUNCTION_MODULES[owner], name)
+            case ast.Attribute(_, name):
+                return hasattr(torch.Tensor, name) and name not in self._functions
+        return False
 
     def _iterate_parameters(self, statement: Statement, key: Key) -> Iterator[Key]:
         """Yield the parameters through which `statement` may pass `key` to a known function."""
@@ -206,6 +242,34 @@ def _returns_value(statement: Statement) -> bool:
         case ast.Return(ast.Call(function)):
             return get_name(function) not in LOG_WRITER_NAMES
     return any(isinstance(node, ast.Return | ast.Yield | ast.YieldFrom) for node in statement.list_nodes())
+
+
+def _reads_only_after_assignment(reader: Statement, name: str) -> bool:
+    """Return whether `reader` reads `name` only as `self.<name>`, which each path to it has assigned."""
+    path, nodes = f"self.{name}", list(ast.walk(reader.function))
+    uses = (
+        x
+        for x in reader.list_nodes()
+        if get_name(x) == name or (isinstance(x, ast.Constant) and x.value == name)
+    )
+    paths = {path, name} if name in _list_local_names(reader.function) else {path}
+    is_deferred = any(isinstance(x, _DEFERRING_NODE_TYPES) for x in nodes[1:])
+    if is_deferred or any(ast.unparse(x) not in paths for x in uses):
+        return False
+    blocks = (getattr(node, field, None) for node in nodes for field in ("body", "orelse"))
+    return any(
+        reader.node in ast.walk(successor)
+        for block in blocks
+        if isinstance(block, list)
+        for index, statement in enumerate(block)
+        if isinstance(statement, ast.Assign) and path in map(ast.unparse, statement.targets)
+        for successor in block[index + 1 :]
+    )
+
+
+def _passes_only_literals(call: ast.Call) -> bool:
+    arguments = [*call.args, *(x.value if x.arg else x for x in call.keywords)]
+    return all(isinstance(x, ast.Dict | ast.Constant) for x in arguments)
 
 
 def _has_one_result(function: Function) -> bool:
