@@ -180,11 +180,13 @@ class ScratchAfterExit(Schedule):
 
 
 class BuiltinNameMeter(Schedule):
-    sum = 0
+    def __init__(self):
+        self.sum = 0
 
     def get_factor(self, step=1):
         if step > 0:
             self.sum += step
+        print(self.sum)
         return sum([0.5, 0.5])
 
 
