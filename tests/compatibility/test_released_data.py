@@ -22,7 +22,7 @@ from gpsl.audit.run import audit_run
 from gpsl.client.datasets.sample_list import read_sample_ids
 from gpsl.deployment.bundle import read_bundle_file
 from gpsl.deployment.provision import reissue_cluster
-from gpsl.ledger.commands import DropSamples
+from gpsl.ledger.commands import DiscardSealedWindows, DropSamples, RecordBuild, StartRun
 from gpsl.ledger.replica_files import ReplicaFiles
 from tests.end_to_end.command import Simulation
 from tests.training.tasks import CLASSES, FEATURES, build_task
@@ -100,6 +100,18 @@ def test_unfinished_run_continues_as_its_release_would(release, tmp_path, monkey
     monkeypatch.setenv("GPSL_TEST_REPAIRED_SAMPLES", "1")
     summary, result = continue_run(release, tmp_path)
     expected_summary = json.loads((release / "continued" / "summary.json").read_text())
+    cpu_classes = {record.build.cpu_class for record in result.list_commands(RecordBuild)}
+    if len(cpu_classes) > 1 and (discards := result.list_commands(DiscardSealedWindows)):
+        # Another processor may not reproduce the activations of the window that the release has sealed.
+        assert [discard.step for discard in discards] == [result.list_commands(RecordBuild)[-1].step]
+        batch_size = result.list_commands(StartRun)[-1].settings.training.batch_size
+        discarded_count = sum(map(len, discards[0].positions.values()))
+        assert discarded_count <= batch_size * summary["max_staleness_steps"]
+        assert summary["dropped_samples"] == expected_summary["dropped_samples"] + discarded_count
+        assert (
+            summary["committed_steps"] == expected_summary["committed_steps"] - discarded_count // batch_size
+        )
+        return
     assert_same_summary(summary, expected_summary, (*PRESERVED_KEYS, "max_staleness_steps", "batches_digest"))
     # Rounding differs between processors. Another window length or learning rate changes far more.
     expected_weights = safetensors.torch.load_file(release / "continued" / "model.safetensors")

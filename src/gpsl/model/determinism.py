@@ -1,14 +1,23 @@
 """Makes PyTorch repeat its results, as a failover requires. See journal/decisions/gpu.md."""
 
+import functools
 import os
 import sys
 
 import torch
 
+VECTOR_MATH_FUNCTIONS = (
+    *(torch.sqrt, torch.exp, torch.log, torch.log2, torch.log10, torch.trunc),
+    *(torch.sin, torch.cos, torch.tan, torch.asin, torch.acos, torch.atan, torch.tanh),
+    *(torch.erf, torch.erfc, torch.erfinv),
+)
+"""Those that PyTorch computes with MKL."""
+
 
 def require_deterministic_kernels(device: torch.device) -> None:
     """An operation without such a kernel then raises. Call this again after a Task's code has run."""
     _disable_compilers()
+    _select_vector_math_kernels()
     if device.type != "cuda":
         return
     os.environ.setdefault("CUBLAS_WORKSPACE_CONFIG", ":4096:8")
@@ -24,6 +33,17 @@ def order_cpu_kernels(thread_count: int, device: torch.device) -> None:
     if device.type == "cpu":
         torch.set_deterministic_debug_mode("warn" if thread_count > 1 else "default")
         torch.utils.deterministic.fill_uninitialized_memory = False  # type: ignore[attr-defined]
+
+
+@functools.cache
+def _select_vector_math_kernels() -> None:
+    """Call each function on one thread. If several make its first call, MKL 2024 may use an inexact kernel.
+
+    See https://github.com/pytorch/pytorch/issues/188792.
+    """
+    for dtype in (torch.float32, torch.float64):
+        for function in VECTOR_MATH_FUNCTIONS:
+            function(torch.full((1,), 0.5, dtype=dtype, device="cpu"))
 
 
 def _disable_compilers() -> None:
