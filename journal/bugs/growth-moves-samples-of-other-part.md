@@ -6,15 +6,18 @@ Case `growth_moves_images_of_other_directory`, found by an independent test of t
 
 **Cause.** Equal keys got their occurrence number, which depends on the other parts' rows.
 
-**Fix.** A part whose 16 lowest ids include one of an earlier part's 16 lowest numbers its own samples. Its keys have its index, which is the split of 0.5.0. Any other part's keys have none, so parts may be inserted.
-Higher ids, the order of the rows and a few removals do not change that decision.
+**Fix.** A key depends on no other sample. It has its part's position, which for a flat `ConcatDataset` is the split of 0.5.0. An `ImageDataset` part has its directory instead, and also the position if an earlier, other directory has the same prefix.
+A nested position is a path of indices. It omits the index 0, so that `dataset + part` keeps the positions within `dataset`.
 
-**Failed attempt.** The index only from the ninth part on, and only for an id that looked like a small row number. An independent test found two regressions: 200 parts with `frontal_1024.png` had no validation sample (`parts_with_equal_ids_lose_validation`), and an insertion moved ids such as `10041.png` (`inserted_part_moves_large_ids`).
+**Failed attempts.** Independent tests found two regressions in each.
+1. The index only from the ninth part on, and only for an id that looked like a small row number. 200 parts with `frontal_1024.png` had no validation sample (`parts_with_equal_ids_lose_validation`), and an insertion moved ids such as `10041.png` (`inserted_part_moves_large_ids`).
+2. The index only for a part whose 16 lowest ids included one of an earlier part's 16 lowest. New hashes displaced the shared id, which redrew the part (`growth_with_hashed_ids_redraws_part`). And the index counted the parts of all inner datasets, so a part that was appended to one shifted the later ones (`appended_inner_part_moves_samples`).
 
-**Rejected.** The index for each part that shares any id with an earlier one: the first duplicate redraws the whole part. The index for all parts: any insertion redraws the later ones.
+**Rejected.** Any other rule that compares the ids of parts: growth can change its result.
 
-**Limit.** No key is stable under both growth and insertion for all data, and also divides parts with equal ids. An insertion moves the indexed parts, as in 0.5.0, and a part is redrawn if it begins or ceases to share such an id. Both are expected failures.
+**Limit.** No key is stable under both growth and insertion for all data, and also divides parts with equal ids. Growth has priority. So an insertion moves the later parts that have a position, as in 0.5.0, and `inserted_part_moves_large_ids` is open again: `test_part_that_is_inserted_before_many_others_moves_no_sample` is an expected failure.
+Two nested forms count as insertions: `+` on the first part of an outer `ConcatDataset`, and an appended inner image directory with the prefix of a later one.
 
-**Test.** `test_growth_of_parts_with_shared_ids_moves_no_sample`, `test_small_parts_with_equal_ids_have_the_former_split` and `test_part_that_is_inserted_before_many_others_moves_no_sample`.
+**Test.** `test_growth_of_parts_with_shared_ids_moves_no_sample`, `test_small_parts_with_equal_ids_have_the_former_split`, `test_lower_ids_in_a_part_with_shared_ids_move_no_sample`, `test_part_that_is_appended_to_an_inner_dataset_moves_no_sample` and `test_parts_that_are_appended_by_addition_have_stable_and_distinct_splits`.
 
-**Cost.** One more pass over the ids.
+**Cost.** One pass over the parts.

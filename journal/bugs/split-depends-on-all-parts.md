@@ -7,7 +7,7 @@ Cases `repeated_file_names_empty_validation_set` and `new_parent_directory_redra
 **Cause.** All parts had one prefix, unless thresholds on the whole dataset selected their paths relative to the common path.
 
 **Fix.** No thresholds. An image's key is its path within the client's data directory, as in the client's own records. Outside that, it has its directory's name.
-Any other sample's key is its id. growth-moves-samples-of-other-part.md has the rule for keys that are still equal.
+growth-moves-samples-of-other-part.md has the rule for other samples, and for directories with equal names.
 
 **Test.** `test_image_keeps_its_side_through_new_parts_growth_and_another_mount` and `test_parts_with_equal_ids_have_the_fraction_and_the_former_split` in tests/client/test_split_rules.py.
 

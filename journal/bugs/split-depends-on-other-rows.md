@@ -7,7 +7,7 @@ A second `split_dataset` on a result had no validation sample.
 
 **Cause.** The hash included the index of a `ConcatDataset`'s part. A placeholder was recognized only by its share of the file. Both calls compared one hash with their fraction.
 
-**Fix.** The hash omits the part's index (split-depends-on-all-parts.md has the final rule). A placeholder is recognized by its text: a known word, or a value that looks like no id
+**Fix.** The hash omits the index of an `ImageDataset` part (split-depends-on-all-parts.md has the final rule). A placeholder is recognized by its text: a known word, or a value that looks like no id
 and has 50 images and 10 times those of the median patient. The hash of a nested call has its depth as a salt.
 
 A new run has the setting `has_stable_split`. Without it, the Task's dataset methods run under the former rules. A client also keeps those if it has stored the run's history
@@ -20,4 +20,4 @@ with `1.png` and `2.png` have two keys, so such parts add their directory or ind
 
 **Test.** tests/client/test_split_rules.py, `test_inserted_part_keeps_the_split_of_the_others` and `test_growth_does_not_move_the_images_of_a_placeholder`.
 
-**Cost.** A new run has another split than 0.5.0 for the later parts of a `ConcatDataset` without groups, for nested splits, and for newly recognized placeholders.
+**Cost.** A new run has another split than 0.5.0 for the image parts and the nested parts of a `ConcatDataset` without groups, for nested splits, and for newly recognized placeholders.

@@ -20,3 +20,9 @@ Weights other than that run's export use the second set, and admit no new sample
 **Two more forms,** found by an independent test of this fix. An epoch after the loss stored a history, which was then used without the second set (`epoch_after_state_loss_validates_trained_samples`). And only a run's first validation samples were compared (`grown_validation_before_state_loss_validates_trained_samples`).
 The second set now also restricts a stored history. If an earlier run has other training samples, each inventory with a new validation sample or group reads the earlier histories again.
 Tests: `test_epoch_after_a_state_loss_does_not_hide_the_earlier_runs` and `test_validation_samples_of_a_later_epoch_are_compared_with_the_earlier_runs`.
+
+**A run without validation** skipped the comparison, so its summary admitted all new samples (`run_without_validation_hides_lost_runs`, from a second independent test). Such a run now also reads the earlier histories once.
+Test: `test_run_without_validation_does_not_hide_the_earlier_runs`.
+
+**Open lead.** Two histories of a randomized test validated a trained sample. Each had a first inventory that did not commit, samples that then moved to validation, and a state loss.
+`_find_earlier_run_keys` takes the uncommitted version for proof that the earlier histories have been compared. Testing `base.history.kind` instead may fix it; that has not been tried.

@@ -182,6 +182,21 @@ def test_epoch_after_a_state_loss_does_not_hide_the_earlier_runs(tmp_path, has_l
     assert evaluate_weights(clinic, build_split(120)) == []
 
 
+@pytest.mark.parametrize(("second_count", "expected"), [(20, []), (40, list(range(40, 60)))])
+def test_run_without_validation_does_not_hide_the_earlier_runs(tmp_path, second_count, expected):
+    clinic, training = Clinic(tmp_path), NumberedSamples(range(second_count), True)
+    clinic.run_epoch(NumberedSamples(range(40), True), NumberedSamples(range(40, 60), True))
+    clinic.start_run()
+    task = clinic.worker._source.engine.task
+    task.load_validation_dataset = gpsl.Task.load_validation_dataset.__get__(task)
+    for _ in range(2):
+        clinic.open_epoch(training, None)
+        clinic.commit_step()
+    clinic.replace_host()
+    validation = NumberedSamples(range(second_count, second_count + 20), True)
+    assert evaluate_weights(clinic, (training, validation)) == expected
+
+
 def test_validation_samples_of_a_later_epoch_are_compared_with_the_earlier_runs(tmp_path):
     clinic, untrained = Clinic(tmp_path), list(range(100, 400))
     clinic.run_epoch(NumberedSamples(range(40), True), NumberedSamples(untrained, True))

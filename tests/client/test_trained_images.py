@@ -255,6 +255,14 @@ def test_copies_are_skipped_behind_a_wrapper_of_a_caching_subclass(tmp_path, is_
         assert clinic.run_epoch(training, WrappedImages(copies)) == list(range(25, 40))
 
 
+@pytest.mark.parametrize(("name", "first_number"), [("sample_groups", 1), ("accession_numbers", 70_000)])
+def test_copies_are_skipped_behind_a_wrapper_with_an_integer_column(tmp_path, name, first_number):
+    training = WrappedImages(CachedImages(tmp_path / "a", range(30), is_preloaded=True))
+    setattr(training, name, list(range(first_number, first_number + 30)))
+    copies = NumberedImages(tmp_path / "b", range(10, 40), "copy-{}.png")
+    assert Clinic(tmp_path).run_epoch(training, copies) == list(range(30, 40))
+
+
 @pytest.mark.parametrize("convert", [list, np.array, torch.tensor])
 def test_permuting_wrapper_of_a_caching_subclass_reports_no_other_image(tmp_path, convert):
     images = CachedImages(tmp_path / "a", range(30), is_preloaded=True)

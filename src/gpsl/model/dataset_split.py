@@ -1,7 +1,6 @@
 """A validation split that keeps each patient on one side, and stays the same when a client's data grows."""
 
 import hashlib
-import heapq
 import logging
 import os
 from collections.abc import Iterable, Sequence, Sized
@@ -24,9 +23,6 @@ from gpsl.model.task import find_sample_ids
 logger = logging.getLogger(__name__)
 
 SampleT = TypeVar("SampleT")
-
-COMPARED_ID_COUNT = 16
-"""This many of a part's lowest ids decide whether its keys have its index, so higher ones may be added."""
 
 
 def split_dataset(
@@ -74,27 +70,26 @@ def _read_default_groups(dataset: Any) -> Groups | None:
 
 
 def _find_stable_ids(dataset: Dataset[Any], data_directory: Path | None) -> Sequence[str] | None:
-    """Return ids without the index of a `ConcatDataset`'s part, since an inserted part shifts the others.
+    """Return ids that depend on no other sample, so that added samples and appended parts change none.
 
-    An image has its part's directory instead. A part that repeats the lowest ids of an earlier one numbers
-    its own samples, so it keeps its index, and with that the split of 0.5.0.
+    An id has the position of its `ConcatDataset` part. An image has its part's directory instead, which an
+    inserted part does not change, and also the position if an earlier, other directory has the same prefix.
     """
     prefixes: list[str] = []
-    owner_by_id: dict[str, Path | int] = {}
+    directory_by_prefix: dict[str, Path] = {}
+    positions = iter(_list_part_positions(dataset)[0])
 
     def get_prefix(_: int, part: Any) -> str:
-        base, index = part, len(prefixes)
+        if _list_parts(part):
+            return ""  # Its parts have prefixes.
+        base, position = part, next(positions) or "0/"
         while type(base) is Subset:
             base = base.dataset
-        if type(base) is ConcatDataset and not hasattr(base, "sample_ids"):
-            return ""  # Its parts have prefixes.
-        is_image_part = getattr(base, "reports_pixels", False)
-        prefixes.append(_get_directory_prefix(base.directory, data_directory) if is_image_part else "")
-        owner = base.directory if is_image_part else index
-        ids = map(str, cast(Sequence[str], find_sample_ids(part)))
-        lowest_ids = heapq.nsmallest(COMPARED_ID_COUNT, ids, key=lambda text: (len(text), text))
-        owners = {owner_by_id.setdefault(prefixes[-1] + sample_id, owner) for sample_id in lowest_ids}
-        return f"{index if owners - {owner} else 0}/{prefixes[-1]}"
+        if not getattr(base, "reports_pixels", False):
+            return position
+        prefixes.append(prefix := _get_directory_prefix(base.directory, data_directory))
+        is_first_directory = directory_by_prefix.setdefault(prefix, base.directory) == base.directory
+        return ("0/" if is_first_directory else position) + prefix
 
     ids = find_sample_ids(dataset, get_prefix)
     if ids is not None and data_directory is None and any(prefixes):
@@ -103,6 +98,28 @@ def _find_stable_ids(dataset: Dataset[Any], data_directory: Path | None) -> Sequ
             "may differ from that of the same call in Task.load_dataset"
         )
     return ids
+
+
+def _list_parts(dataset: Any) -> Sequence[Any]:
+    """Return the parts whose ids `find_sample_ids` concatenates for `dataset`."""
+    while type(dataset) is Subset and not hasattr(dataset, "sample_ids"):
+        dataset = dataset.dataset
+    return dataset.datasets if type(dataset) is ConcatDataset and not hasattr(dataset, "sample_ids") else ()
+
+
+def _list_part_positions(dataset: Any) -> tuple[list[str], int]:
+    """Return a distinct index path for each innermost part, and the nesting depth of the first one.
+
+    `dataset + part` nests `dataset` as a first part, so a path omits the index 0. To keep the paths distinct,
+    each other index has the nesting depth within the first part of its `ConcatDataset`.
+    """
+    if not (parts := _list_parts(dataset)):
+        return [""], 0
+    positions, depth = _list_part_positions(parts[0])
+    for index, part in enumerate(parts[1:], 1):
+        prefix = f"{depth}+{index}/" if depth else f"{index}/"
+        positions += (prefix + position for position in _list_part_positions(part)[0])
+    return positions, depth + 1
 
 
 def _get_directory_prefix(directory: Path, data_directory: Path | None) -> str:

@@ -77,14 +77,18 @@ def find_wrapped_dataset(dataset: Any) -> Any:
 
 def may_reorder_rows(wrapper: Any) -> bool:
     """Return whether an attribute of `wrapper` may have another index of its dataset for each row."""
-    for value in _list_attributes(wrapper):
+    for name, value in vars(wrapper).items():
+        if name == "sample_groups":
+            continue
         is_array = isinstance(value, np.ndarray | torch.Tensor) and value.ndim == 1
         if (is_array or isinstance(value, list | tuple | range)) and len(rows := cast(Any, value)) == len(
             wrapper
         ):
             head = rows[:COMPARED_ID_COUNT].tolist() if is_array else list(rows[:COMPARED_ID_COUNT])
-            has_integers = all(isinstance(row, int | np.integer) for row in head)
-            if has_integers and 2 * len(set(head)) > len(head) and head != list(range(len(head))):
+            has_indices = all(
+                isinstance(row, int | np.integer) and abs(int(row)) <= len(rows) for row in head
+            )
+            if has_indices and 2 * len(set(head)) > len(head) and head != list(range(len(head))):
                 return True  # Class labels have fewer distinct values.
     return False
 

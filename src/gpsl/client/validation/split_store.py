@@ -356,7 +356,7 @@ class SplitStore:
         else:
             has_groups = base.history.has_listed_groups(keys, listing.validation_groups)
             is_current = has_groups and base.history.has_listed(keys)
-        if not self._source.has_validation or (stored.versions and is_current):
+        if stored.versions and is_current:
             return known_keys
         if lost and lost.has_other_training:
             admitted_keys = lost.restrict_to_all_runs().find_admitted_keys(listing, self._salt)
