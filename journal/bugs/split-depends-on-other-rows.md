@@ -18,6 +18,6 @@ with `1.png` and `2.png` have two keys, so such parts add their directory or ind
 
 **Limit.** A placeholder that looks like a real id, such as `P0001`, is still recognized only while it is on over half of the rows.
 
-**Test.** tests/client/test_split_rules.py, `test_inserted_part_keeps_the_split_of_the_others` and `test_growth_does_not_move_the_images_of_a_placeholder`.
+**Test.** tests/client/test_split_rules.py and `test_growth_does_not_move_the_images_of_a_placeholder`.
 
 **Cost.** A new run has another split than 0.5.0 for the image parts and the nested parts of a `ConcatDataset` without groups, for nested splits, and for newly recognized placeholders.

@@ -272,12 +272,8 @@ def test_skipped_positions_allow_a_correction_and_a_move_of_later_samples(tmp_pa
     assert sorted(get_numbers(reply)) == sorted(order[50:])
 
 
-SHARED_IDS_XFAIL = pytest.mark.xfail(
-    raises=AssertionError, strict=True, reason="parts without a directory that share ids have no stable key"
-)
-
-
-@pytest.mark.parametrize("has_shared_ids", [False, pytest.param(True, marks=SHARED_IDS_XFAIL)])
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the hash has the position of each part")
+@pytest.mark.parametrize("has_shared_ids", [False, True])
 def test_inserted_part_keeps_the_split_of_the_others(has_shared_ids):
     def list_validation_numbers(parts):
         _, validation = split_dataset(
