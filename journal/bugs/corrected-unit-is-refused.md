@@ -1,4 +1,4 @@
-# A client that corrected a skewed column was refused
+# Open: a client that corrects a skewed column is refused
 
 Case `corrected_unit_is_refused`, found by an independent check of outlier-disables-content-check.md. 0.3.0 has it too.
 
@@ -7,12 +7,11 @@ Case `corrected_unit_is_refused`, found by an independent check of outlier-disab
 
 **Cause.** The allocation held the content probes of the uncorrected data.
 
-**Fix.** An inventory also stores, at the client, probes of the 8 inputs with each column standardized. No change of a column's unit affects those. If the ledger's probes differ, all of these must match.
-They cover the readable inputs, and are stored once more without each of them. An independent test (case `corrected_unit_is_refused_beside_unreadable_sample`) had found that one unreadable input disabled them.
-
 **Attempts, undone.** Omitting the probes whenever the magnitude of all probed samples is too large: a reordered dataset without ids then repeated 235 samples unnoticed, which is worse.
 Omitting them only for a client with ids [had the same effect](row-number-ids-lose-probes.md).
 
-**Cost.** One file of 74 bytes for each epoch. A client without it, with fewer than 6 readable probes, with two that become unreadable or readable, or with inputs of several sizes is still refused.
+Two later attempts stored probes of the 8 inputs with each column standardized, and let them override the ledger's probes. Independent tests failed both.
+One unreadable input disabled the first (case `corrected_unit_is_refused_beside_unreadable_sample`).
+The second also probed each group of 7 inputs. But any sorted, distinct one-hot rows gave equal probes, so a shifted table was accepted and repeated samples (case `sorted_sparse_table_passes_column_probes`).
 
-**Test.** `test_corrected_unit_of_a_skewed_column_is_accepted` and `test_corrected_unit_is_accepted_beside_unreadable_probes`.
+**Test.** `test_corrected_unit_of_a_skewed_column_is_accepted` (`xfail`). `test_shifted_table_of_sorted_one_hot_rows_is_refused` covers the last attempt's bug.

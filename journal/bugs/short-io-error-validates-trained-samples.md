@@ -6,8 +6,11 @@ Case `short_io_error_validates_trained_samples`, found by an independent test of
 
 **Cause.** The hash of the training inputs omitted them after a quarter of the timeout, so no validation sample matched them.
 
-**Fix.** The comparison with validation samples loads the omitted rows again, and treats each I/O error as an outage. An inventory that fails there admits no validation sample, and the evaluation compares both datasets again.
+**Failed attempt.** The comparison with validation samples loaded the omitted rows again, but the stored history of training samples still lacked them.
+If the files were deleted after they had trained, their copies were validated (case `deleted_file_after_io_error_validates_its_copy`).
 
-**Cost.** A client without ids trains despite a lasting bad sector, but cannot validate until that file is restored or deleted. A longer wait was rejected: the file can return after any timeout, and train.
+**Fix.** No hash omits a row because of an I/O error.
 
-**Test.** `test_io_error_hides_no_copy_of_a_training_sample_from_validation` in tests/client/test_slow_samples.py. The `xfail` test before it shows the cost.
+**Cost.** A lasting I/O error [blocks the inventory](bad-sector-blocks-inventory.md) of a client without ids, as in 0.5.0.
+
+**Test.** `test_io_error_hides_no_copy_of_a_training_sample_from_validation` and `test_io_error_omits_no_sample_from_the_listed_training_data` in tests/client/test_slow_samples.py.

@@ -4,6 +4,7 @@ import contextlib
 
 import msgspec
 import pytest
+import torch
 
 from gpsl.client.datasets.sample_list import SampleListChangedError
 from gpsl.protocol import client_messages as wire
@@ -25,6 +26,7 @@ class SkewedSamples(NumberedSamples):
         return inputs, number
 
 
+@pytest.mark.xfail(strict=True, raises=SampleListChangedError, reason="only the probes identify the rows")
 @pytest.mark.parametrize("has_ids", [True, False])
 def test_corrected_unit_of_a_skewed_column_is_accepted(tmp_path, has_ids):
     worker = start_worker(tmp_path, load_dataset=lambda _: SkewedSamples(has_ids, 10_000))
@@ -35,28 +37,24 @@ def test_corrected_unit_of_a_skewed_column_is_accepted(tmp_path, has_ids):
     assert worker._epochs.data_by_epoch[0].allocation == allocation
 
 
-class PartlyUnreadableSamples(SkewedSamples):
-    def __init__(self, unit, unreadable_rows):
-        super().__init__(False, unit)
-        self.unreadable_rows = unreadable_rows
+class OneHotSamples(NumberedSamples):
+    def __init__(self, numbers):
+        super().__init__(numbers)
+        self.sample_ids = [f"{row}.png" for row in range(len(numbers))]
 
     def __getitem__(self, index):
-        if index in self.unreadable_rows:
-            raise ValueError("corrupt")
-        return super().__getitem__(index)
+        inputs, number = super().__getitem__(index)
+        return torch.eye(len(inputs))[number], number
 
 
-@pytest.mark.parametrize(("before", "after"), [([0], [0]), ([0, 29], [0, 29]), ([], [0]), ([0], [])])
-@pytest.mark.parametrize("is_reordered", [False, True])
-def test_corrected_unit_is_accepted_beside_unreadable_probes(tmp_path, before, after, is_reordered):
-    worker = start_worker(tmp_path, load_dataset=lambda _: PartlyUnreadableSamples(10_000, before))
-    worker._engine.departure_timeout_s = 1e6
+def test_shifted_table_of_sorted_one_hot_rows_is_refused(tmp_path):
+    worker = start_worker(tmp_path, load_dataset=lambda _: OneHotSamples(range(60)))
     [allocation] = build_allocations(worker.take_inventory(wire.InventoryRequest(1, 0, None, [])))
-    corrected = PartlyUnreadableSamples(1, after)
-    if is_reordered:
-        corrected.numbers.reverse()
-    with pytest.raises(SampleListChangedError) if is_reordered else contextlib.nullcontext():
-        start_worker(tmp_path, load_dataset=lambda _: corrected).check_allocation(allocation)
+    allocation = msgspec.structs.replace(allocation, max_input_magnitude=100)
+    with pytest.raises(SampleListChangedError):
+        start_worker(tmp_path, load_dataset=lambda _: OneHotSamples(range(3, 63))).check_allocation(
+            allocation
+        )
 
 
 @pytest.mark.parametrize("prefix", ["", "row-"])

@@ -1,9 +1,10 @@
-"""A client keeps serving although its samples load slowly, or one of them is on a bad sector."""
+"""A client keeps serving although its samples load slowly, and drops none because of an I/O error."""
 
 import asyncio
 import contextlib
 import errno
 import random
+import time
 from types import SimpleNamespace
 
 import msgspec
@@ -12,10 +13,10 @@ import pytest
 import torch
 
 from gpsl.client.connection.runner import ComputeResources
-from gpsl.client.datasets import read_failures
 from gpsl.client.datasets.interruption import HoursEndedError
 from gpsl.client.datasets.row_reader import RowReader
 from gpsl.client.validation.split_listing import list_split, open_reader
+from gpsl.data import labels_file
 from gpsl.errors import DataError
 from gpsl.protocol import client_messages as wire
 from tests.client.test_load_reports import BlockedHost
@@ -75,7 +76,10 @@ class FailingSamples(NumberedSamples):
 
 @pytest.fixture
 def clock(monkeypatch):
-    monkeypatch.setattr(read_failures, "time", clock := SimpleNamespace(now=0.0, monotonic=lambda: clock.now))
+    """`time.monotonic` is ahead by `clock.now` seconds. The teardown restores a global deadline."""
+    monkeypatch.setattr(labels_file, "_updates_allowed_at", labels_file._updates_allowed_at)
+    clock, monotonic = SimpleNamespace(now=0.0), time.monotonic
+    monkeypatch.setattr(time, "monotonic", lambda: monotonic() + clock.now)
     return clock
 
 
@@ -88,10 +92,9 @@ def retry_request(clock, request):
     return None
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="every I/O error counts as an outage")
 @pytest.mark.parametrize("has_validation", [False, True])
-def test_bad_sector_blocks_no_inventory_and_drops_one_sample_after_the_timeout(
-    tmp_path, clock, has_validation
-):
+def test_bad_sector_blocks_no_inventory(tmp_path, clock, has_validation):
     dataset, validation = FailingSamples(range(100)), NumberedSamples(range(100, 120))
     dataset.failing_rows = [41]
     worker = start_worker(
@@ -99,26 +102,15 @@ def test_bad_sector_blocks_no_inventory_and_drops_one_sample_after_the_timeout(
         load_dataset=lambda _: dataset,
         load_validation_dataset=lambda _: validation if has_validation else None,
     )
-    allocation = retry_request(clock, lambda: open_epoch(worker, 0))
-    assert allocation and clock.now < worker._engine.departure_timeout_s / 2
-    position = worker._epochs.build_order(allocation).tolist().index(41)
-    reply = retry_request(clock, lambda: request_rows(worker, allocation, [position, (position + 1) % 100]))
-    assert isinstance(reply, wire.UnreadableSamples) and clock.now >= worker._engine.departure_timeout_s
-    assert list(reply.rows) == [0]
+    assert retry_request(clock, lambda: open_epoch(worker, 0))
 
 
-def test_bad_sector_delays_the_inventory_briefly_with_the_timeout_of_a_row_store(tmp_path, clock):
-    worker = start_worker(tmp_path, load_dataset=lambda _: dataset, load_validation_dataset=lambda _: None)
-    dataset = FailingSamples(range(100))
-    dataset.failing_rows, worker._engine.departure_timeout_s = [41], 86_400
-    assert retry_request(clock, lambda: open_epoch(worker, 0)) and clock.now <= 100
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a validation sample may be its copy")
-def test_bad_sector_of_a_training_sample_without_ids_blocks_no_evaluation(tmp_path, clock):
+def test_io_error_omits_no_sample_from_the_listed_training_data(tmp_path, clock):
     dataset, source = FailingSamples(range(100)), start_worker(tmp_path)._source
     dataset.failing_rows = [41]
-    assert retry_request(clock, lambda: list_split(source, dataset, NumberedSamples(range(100, 120))))
+    assert retry_request(clock, lambda: list_split(source, dataset, None)) is None
+    dataset.failing_rows = ()
+    assert len(list_split(source, dataset, None).training.keys) == 100
 
 
 @pytest.mark.parametrize("duration_s", [200, 1000])
@@ -131,7 +123,7 @@ def test_io_error_hides_no_copy_of_a_training_sample_from_validation(tmp_path, c
     while clock.now < duration_s:
         with pytest.raises(DataError):
             list_split(worker._source, dataset, validation)
-        with contextlib.suppress(DataError):  # An order proof shares the hashes, and may omit the row.
+        with contextlib.suppress(DataError):  # An order proof shares the hashes.
             worker._source.open_fingerprints(open_reader(worker._source, dataset)).compute_input_keys()
         clock.now += 50
     dataset.failing_rows = ()
@@ -156,10 +148,6 @@ def test_earlier_io_error_does_not_count_for_a_later_one(
     while clock.now < deadline - 50:
         assert get_load_error_type(reader, rows) is OSError
         clock.now += 50
-    for delay_s in (0, 50, 10_000):  # The next epoch does not wait again.
-        clock.now += delay_s
-        error_type = get_load_error_type(reader, rows)
-    assert error_type is read_failures.BadSectorError
 
 
 def get_load_error_type(reader, rows):

@@ -314,7 +314,14 @@ def test_marker_above_the_high_bit_of_a_lossy_syntax_stays_bright():
     assert_dicom_decodes(build_dicom(PIXELS_12, bits=12, compression=uid.JPEG2000, frame=frame))
 
 
-@pytest.mark.parametrize("compression", [uid.JPEGLosslessSV1, uid.JPEG2000Lossless])
+WRONG_SIGN_MARK = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the sign is taken from HighBit"
+)
+
+
+@pytest.mark.parametrize(
+    "compression", [pytest.param(uid.JPEGLosslessSV1, marks=WRONG_SIGN_MARK), uid.JPEG2000Lossless]
+)
 def test_signed_jpeg_frame_starts_at_bit_0_whatever_the_high_bit(compression):
     frame = ENCODERS[compression](SIGNED_12.astype(np.uint16) & 0x0FFF)
     assert_dicom_decodes(build_dicom(SIGNED_12, bits=12, compression=compression, frame=frame, HighBit=15))
@@ -327,12 +334,11 @@ def test_signed_jpeg_2000_frame_of_16_bits_keeps_values_above_bits_stored():
     assert_dicom_decodes(dataset, 11)
 
 
-@pytest.mark.parametrize("compression", [uid.JPEGLSLossless, uid.HTJ2KLossless])
-def test_unsigned_frame_of_16_bits_with_an_ambiguous_sign_is_unreadable(compression):
-    frame = ENCODERS[compression](SIGNED_12.astype(np.uint16) & 0x0FFF)
+@pytest.mark.parametrize("compression", [uid.JPEGLosslessSV1, uid.JPEGLSLossless, uid.HTJ2KLossless])
+def test_unsigned_frame_of_a_signed_image_keeps_values_above_2047(compression):
+    frame = ENCODERS[compression]((EXPECTED * 3000).round().astype(np.uint16))
     dataset = build_dicom(SIGNED_12, bits=12, compression=compression, frame=frame, HighBit=15)
-    with pytest.raises(ValueError, match=r"bit 11 \(BitsStored\) or in bit 15 \(HighBit\)"):
-        decode_image(encode_dicom(dataset), HEIGHT, WIDTH)
+    assert_dicom_decodes(dataset, 11)
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it equals a valid file of that shape")

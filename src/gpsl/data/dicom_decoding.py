@@ -10,7 +10,7 @@ from pydicom import uid
 from pydicom.pixels.processing import apply_color_lut
 from pydicom.pixels.utils import get_expected_length, pixel_array
 
-from gpsl.data.dicom_frames import FrameMemoryError, read_frame_format, register_plugin
+from gpsl.data.dicom_frames import FrameMemoryError, register_plugin
 
 Pixels = NDArray[Any]
 
@@ -113,9 +113,6 @@ def _clear_unused_bits(pixels: Pixels, dataset: pydicom.Dataset) -> tuple[Pixels
         return pixels, pixels
     allocated_bits, stored_bits = 8 * pixels.itemsize, int(dataset.BitsStored)
     used_bits = min(max(int(_get_number(dataset, "HighBit", 0)) + 1, stored_bits), allocated_bits)
-    is_signed_jpeg = is_compressed and not is_rle and pixels.dtype.kind == "i"
-    if is_signed_jpeg and used_bits > stored_bits and _has_sign_in_stored_bits(pixels, used_bits, dataset):
-        used_bits = stored_bits
     is_lossy = dataset.file_meta.TransferSyntaxUID in _LOSSY_TRANSFER_SYNTAXES
     if is_lossy and (pixels.dtype.kind == "u" or pixels.min() < 0):  # The decoder has extended any sign.
         pixels = _remove_overshoot(pixels, used_bits, dataset)
@@ -125,29 +122,6 @@ def _clear_unused_bits(pixels: Pixels, dataset: pydicom.Dataset) -> tuple[Pixels
     if pixels.dtype.kind == "u" and is_compressed and not is_rle:
         return pixels, pixels  # The values of a JPEG frame start at bit 0.
     return pixels, pixels >> (used_bits - stored_bits) if used_bits > stored_bits else pixels
-
-
-def _has_sign_in_stored_bits(pixels: Pixels, used_bits: int, dataset: pydicom.Dataset) -> bool:
-    """Return whether a JPEG frame has its sign in bit BitsStored - 1, although HighBit is higher."""
-    stored_bits, frame = int(dataset.BitsStored), read_frame_format(dataset)
-    if frame.bit_count is not None and frame.bit_count <= stored_bits:
-        return True
-    if not (_fits_bits(pixels, stored_bits) and (pixels & (2 ** (used_bits - stored_bits) - 1)).any()):
-        return False
-    if pixels.max() < 2 ** (stored_bits - 1):
-        return True
-    if frame.is_signed:
-        return False
-    raise ValueError(
-        f"its signed PixelData may have its sign in bit {stored_bits - 1} (BitsStored) or in bit "
-        f"{used_bits - 1} (HighBit); correct them"
-    )
-
-
-def _fits_bits(pixels: Pixels, bit_count: int) -> bool:
-    """Return whether signed `pixels` have `bit_count` bits, with or without an extended sign."""
-    low = -(2 ** (bit_count - 1)) if pixels.min() < 0 else 0
-    return low <= int(pixels.min()) and int(pixels.max()) < low + int(2**bit_count)
 
 
 def _remove_overshoot(pixels: Pixels, declared_bits: int, dataset: pydicom.Dataset) -> Pixels:

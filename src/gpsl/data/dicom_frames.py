@@ -6,15 +6,13 @@ frame has other dimensions. This one compares the two; see journal/decisions/dic
 
 import functools
 import math
-from typing import Any, NamedTuple
+from typing import Any
 
 import imagecodecs
 import numpy as np
 from numpy.typing import NDArray
-from pydicom import Dataset, uid
-from pydicom.encaps import get_frame
+from pydicom import uid
 from pydicom.pixels.decoders.base import DecodeRunner, get_decoder
-from pydicom.pixels.utils import get_j2k_parameters
 
 from gpsl.processes import count_usable_cores
 
@@ -30,7 +28,6 @@ DECODER_DEPENDENCIES = dict.fromkeys(
 """pydicom requires this name and `is_available` of a plugin's module."""
 
 START_OF_SCAN, END_OF_IMAGE = b"\xff\xda", b"\xff\xd9"
-START_OF_FRAME_MARKERS = (b"\xff\xc0", b"\xff\xc1", b"\xff\xc2", b"\xff\xc3", b"\xff\xf7")
 RLE_NO_OPERATION = 128
 RLE_MAX_SCANNED_BYTES = 2**16
 RLE_MIN_FULL_RUN_LENGTH = 126
@@ -39,26 +36,6 @@ RLE_MIN_FULL_RUN_LENGTH = 126
 
 class FrameMemoryError(BaseException):
     """pydicom reports every `Exception` of a plugin as corrupt data."""
-
-
-class FrameFormat(NamedTuple):
-    bit_count: int | None
-    is_signed: bool
-    """Only JPEG 2000 can declare a sign."""
-
-
-def read_frame_format(dataset: Dataset) -> FrameFormat:
-    """Return what the header of a JPEG, JPEG-LS or JPEG 2000 frame declares."""
-    frame = get_frame(dataset.PixelData, 0, number_of_frames=1)
-    if dataset.file_meta.TransferSyntaxUID in uid.JPEG2000TransferSyntaxes:
-        parameters: dict[str, Any] = get_j2k_parameters(frame)
-        return FrameFormat(parameters.get("precision"), bool(parameters.get("is_signed")))
-    offset = 2
-    while offset + 4 < len(frame) and frame[offset] == 0xFF:
-        if frame[offset : offset + 2] in START_OF_FRAME_MARKERS:
-            return FrameFormat(frame[offset + 4], False)
-        offset += 2 + int.from_bytes(frame[offset + 2 : offset + 4], "big")
-    return FrameFormat(None, False)
 
 
 def is_available(transfer_syntax: str) -> bool:

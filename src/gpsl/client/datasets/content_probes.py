@@ -6,7 +6,6 @@ scale do not affect it, and it tells nothing useful about the sample.
 
 import contextlib
 import functools
-import itertools
 import statistics
 import time
 from typing import Any, NamedTuple
@@ -21,7 +20,6 @@ from gpsl.client.passes.inputs import check_finite, iterate_tensors, measure_mag
 from gpsl.sampling.draws import Array
 
 PROBE_COUNT = 8
-MIN_COLUMN_PROBE_COUNT = 6
 MIN_LABEL_PROBE_COUNT = 64
 MAX_LABEL_PROBE_COUNT = 4096
 MAX_LABEL_PROBE_BYTES = 8 * 2**20
@@ -43,14 +41,12 @@ class ContentProbes(NamedTuple):
     """The largest absolute value of the probed inputs, to two digits: the exact one is a sample's."""
     label_magnitude: float
     """The median of the samples' largest nonzero floating-point labels, which a rare value cannot raise."""
-    column_values: bytes
-    """See `_create_column_probes`."""
 
 
 def probe_content(loader: SampleLoader, samples: SampleList) -> ContentProbes:
     indices = np.linspace(0, samples.sample_count - 1, min(samples.sample_count, PROBE_COUNT), dtype=int)
-    rows, values, magnitude = samples.get_rows(indices), list[int](), 0.0
-    label_magnitudes, inputs_by_probe = [], {}
+    rows, values, magnitude = samples.get_rows(indices), [], 0.0
+    label_magnitudes = []
     with loader.prefetch_rows(rows):
         for row in rows:
             try:
@@ -58,7 +54,6 @@ def probe_content(loader: SampleLoader, samples: SampleList) -> ContentProbes:
             except Exception:  # Training reports the sample when it reaches it.
                 values.append(UNREADABLE)
             else:
-                inputs_by_probe[len(values)] = _select_values(inputs)
                 values.append(_project_inputs(inputs))
                 magnitude = max(magnitude, measure_magnitude(inputs))
                 if labels.is_floating_point():  # An integer may be the index of any class.
@@ -66,12 +61,7 @@ def probe_content(loader: SampleLoader, samples: SampleList) -> ContentProbes:
     if 0 in label_magnitudes:
         label_magnitudes = _probe_nonzero_labels(loader, samples)
     label_magnitude = statistics.median_low(label_magnitudes or [0.0])
-    return ContentProbes(
-        np.array(values, np.int8).tobytes(),
-        float(f"{magnitude:.2g}"),
-        label_magnitude,
-        _create_column_probes(inputs_by_probe),
-    )
+    return ContentProbes(np.array(values, np.int8).tobytes(), float(f"{magnitude:.2g}"), label_magnitude)
 
 
 def probe_recurring_magnitude(loader: SampleLoader, samples: SampleList) -> float:
@@ -103,17 +93,6 @@ def count_changed_probes(first: bytes, second: bytes) -> tuple[int, int]:
     return sum(differences), len(differences)
 
 
-def match_column_probes(first: bytes, second: bytes) -> bool:
-    """Return whether two `ContentProbes.column_values` agree on all probes of one group."""
-    first_groups, second_groups = (
-        np.frombuffer(probes, np.int8).reshape(-1, PROBE_COUNT) for probes in (first, second)
-    )
-    return any(
-        np.array_equal(a == UNREADABLE, b == UNREADABLE) and not count_changed_probes(bytes(a), bytes(b))[0]
-        for a, b in itertools.product(first_groups, second_groups)
-    )
-
-
 def _probe_nonzero_labels(loader: SampleLoader, samples: SampleList) -> list[float]:
     """A label of 0 is the same in every unit. Return no magnitude if there are too few for a median."""
     indices = np.array(draw_rows(range(samples.sample_count), MAX_LABEL_PROBE_COUNT))
@@ -136,37 +115,10 @@ def _load_readable_batches(loader: SampleLoader, rows: Array) -> list[tuple[Any,
     return [batch for row in single_rows for batch in _load_readable_batches(loader, row)]
 
 
-def _create_column_probes(inputs_by_probe: dict[int, Array]) -> bytes:
-    """Return a group of probes for all readable inputs, and one without each, which may become unreadable."""
-    return b"".join(
-        _project_standardized_columns({i: row for i, row in inputs_by_probe.items() if i != omitted_index})
-        for omitted_index in (None, *inputs_by_probe)
-    )
-
-
-def _project_standardized_columns(inputs_by_probe: dict[int, Array]) -> bytes:
-    """Return probes that no change of a column's unit affects, or b"" unless all inputs have one size."""
-    input_rows = list(inputs_by_probe.values())
-    if len(input_rows) < MIN_COLUMN_PROBE_COUNT or len(set(map(len, input_rows))) > 1:
-        return b""
-    table = np.stack(input_rows)
-    if not (table := table[:, np.ptp(table, axis=0) > 0]).size:
-        return b""
-    table = (table - table.mean(axis=0)) / table.std(axis=0)
-    projections = table @ _draw_direction()[: table.shape[1]] / np.sqrt(table.shape[1])
-    probes = np.full(PROBE_COUNT, UNREADABLE, np.int8)
-    probes[list(inputs_by_probe)] = np.rint(UNITS_PER_DEVIATION * projections).clip(-127, 127)
-    return probes.tobytes()
-
-
-def _select_values(inputs: Any) -> Array:
+def _project_inputs(inputs: Any) -> int:
     tensors = [tensor.flatten().double() for tensor in iterate_tensors(inputs)]
     values = torch.cat([*tensors, torch.zeros(0)]).numpy(force=True)
-    return values[:: len(values) // MAX_PROJECTED_VALUES + 1].copy()
-
-
-def _project_inputs(inputs: Any) -> int:
-    values = _select_values(inputs)
+    values = values[:: len(values) // MAX_PROJECTED_VALUES + 1]
     if len(values) == 0 or not (norm := np.linalg.norm(values := values - values.mean())):
         return 0
     projection = values @ _draw_direction()[: len(values)] / norm

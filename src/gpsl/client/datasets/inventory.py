@@ -85,12 +85,11 @@ class InventoryTaker:
             tail = self._find_tail_samples(previous_tail, previous, data)
         samples = data.current_list
         samples.save(epochs.lists_directory)
-        probes, probe_magnitude, data.label_magnitude, column_probes = probe_content(data.loader, samples)
+        probes, probe_magnitude, data.label_magnitude = probe_content(data.loader, samples)
         if not (is_repeated and data.content_probes.startswith(probes) and data.content_probes):
             allocation = Allocation(
                 request.epoch, samples.sample_count, samples.digest, content_probes=probes
             )
-            epochs.orders.save_column_probes(allocation, column_probes)
             data.content_probes = epochs.orders.record_inventory(
                 data.loaded_dataset, samples, allocation, previous_allocation
             )

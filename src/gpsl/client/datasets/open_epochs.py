@@ -410,16 +410,12 @@ class OpenEpochs:
             raise DataError(f"its dataset has none of the {len(rows)} samples of epoch {allocation.epoch}")
         needs_magnitude = allocation.max_label_magnitude and not known_probes
         if needs_magnitude or allocation.content_probes not in (b"", known_probes):
-            content_probes, magnitude, data.label_magnitude, column_probes = probe_content(
-                data.loader, samples
-            )
+            content_probes, magnitude, data.label_magnitude = probe_content(data.loader, samples)
             # Inputs above the limit must be corrected, and may then no longer match their probes.
             is_corrected = (
                 magnitude <= (allocation.max_input_magnitude or -1) < (allocation.probe_magnitude or 0)
             )
             is_replaced = is_other_content(allocation.content_probes, content_probes) and not is_corrected
-            if is_replaced and allocation.max_input_magnitude:  # The limit may concern other rows.
-                is_replaced = not self.orders.has_same_columns(allocation, column_probes)
             if lacks_salt and not is_replaced:  # Another id shifts only the indices between two ids.
                 changed_count, _ = count_changed_probes(allocation.content_probes, content_probes)
                 is_replaced = changed_count > 0

@@ -84,17 +84,6 @@ class RowFingerprints:
             raise RandomInputsError
         return self._keys[:, 0].copy()
 
-    def compute_complete_input_keys(self, timeout_s: float) -> Array:
-        """Like `compute_input_keys` without `allows_random`, but raise `DataError` for any I/O error.
-
-        A row that the hash omitted could become readable and train, while its copy is validated.
-        """
-        failures = self.reader.engine.read_failures
-        if failures.has_found_bad_sector:
-            self._is_loaded &= self._keys[:, 0] != UNREADABLE_KEY
-        with failures.disable_bad_sectors():
-            return self.compute_input_keys(timeout_s, allows_random=False)
-
     def get_fingerprints(self, rows: list[int]) -> dict[int, bytes]:
         """Return `compute_fingerprints` of those `rows` that have been loaded."""
         rows = [row for row in rows if 0 <= row < len(self._keys)]

@@ -6,7 +6,6 @@ import signal
 from collections.abc import Callable, Iterable, Iterator, Sized
 from typing import Any
 
-import numpy as np
 import torch
 from torch.utils._pytree import tree_map_only
 from torch.utils.data import Dataset, Subset, TensorDataset, default_collate
@@ -18,7 +17,6 @@ from gpsl.client.datasets.dataset_layers import (
     may_reorder_rows,
 )
 from gpsl.client.datasets.interruption import INTERRUPTION_CHECK
-from gpsl.client.datasets.read_failures import BadSectorError, compute_failure_timeout
 from gpsl.client.passes.engine import ClientEngine
 from gpsl.data.pixel_digests import count_reported_images
 from gpsl.errors import TaskError
@@ -32,7 +30,6 @@ PROBE_TIMEOUT_FRACTION = 0.01
 MIN_BASE_TIMEOUT_S = 60.0
 PART_PROBE_KEY = "part probe"
 """A load with this key ignores the paths of private generators, which contain the index of their part."""
-_HASH_KEYS = {("fingerprint",), ("key",), ("other key",), ("order proof",), (PART_PROBE_KEY,)}
 
 
 class RowReader:
@@ -79,7 +76,9 @@ class RowReader:
         image_count = count_reported_images() or 0
         try:
             with self.engine.server_values.watch_sample_load():
-                batch = self._load_monitored_batch(rows, keys)
+                self.engine.on_progress()
+                batch = self._load_batch(rows)
+                self.engine.on_progress()
         except (SystemExit, asyncio.CancelledError) as error:
             raise convert_base_exception(error) from error
         if not isinstance(batch, list | tuple) or len(batch) != 2 or not isinstance(batch[1], torch.Tensor):
@@ -106,38 +105,6 @@ class RowReader:
         keys = (self.engine.training.seed, "dataset", *keys)
         seed_generators(self.engine.device, *keys, shares_seed=shares_seed)
         seed(*keys)
-
-    def _load_monitored_batch(self, rows: Array, keys: tuple[int | str, ...]) -> Any:
-        """Report the progress, and raise `BadSectorError` for an I/O error that has lasted."""
-        engine = self.engine
-        engine.on_progress()
-        failures = engine.read_failures
-        started_at = failures.read_clock()
-        try:
-            batch = self._load_batch(rows)
-        except Exception as error:
-            timeout_s = compute_failure_timeout(engine.departure_timeout_s, keys in _HASH_KEYS)
-            duration_s = failures.record_failure(
-                self.row_count, rows, error, started_at, engine.departure_timeout_s
-            )
-            if duration_s > 0 and not self._has_readable_row():
-                failures.record_outage()
-                raise
-            if duration_s < timeout_s:
-                raise
-        else:
-            failures.record_success(self.row_count, rows)
-            engine.on_progress()
-            return batch
-        failures.has_found_bad_sector = True
-        raise BadSectorError(f"it has raised an I/O error for {duration_s:.0f} s, while other samples load")
-
-    def _has_readable_row(self) -> bool:
-        for row in {0, self.row_count // 2, self.row_count - 1}:
-            with contextlib.suppress(Exception):
-                self._load_batch(np.array([row]))
-                return True
-        return False
 
     def _load_batch(self, rows: Array) -> Any:
         dataset = self.dataset

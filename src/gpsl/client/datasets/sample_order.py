@@ -1,6 +1,5 @@
 """Keeps each index of a committed sample list on its sample, or refuses the list."""
 
-import contextlib
 import shutil
 from collections.abc import Callable, Collection, Sequence
 from pathlib import Path
@@ -9,12 +8,7 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
-from gpsl.client.datasets.content_probes import (
-    PROBE_COUNT,
-    count_changed_probes,
-    match_column_probes,
-    probe_content,
-)
+from gpsl.client.datasets.content_probes import count_changed_probes, probe_content
 from gpsl.client.datasets.dataset_parts import DatasetParts, match_parts, probe_parts
 from gpsl.client.datasets.order_proofs import (
     OrderRecord,
@@ -94,15 +88,6 @@ class SampleOrders:
             )
         self._write_record(dataset, samples, allocation, True)
         return probes
-
-    def save_column_probes(self, allocation: Allocation, column_probes: bytes) -> None:
-        with contextlib.suppress(OSError):  # The client then departs after a correction of a unit.
-            self._get_column_file(allocation).write_value(column_probes)
-
-    def has_same_columns(self, allocation: Allocation, column_probes: bytes) -> bool:
-        """Return whether the probed inputs of `allocation` have changed only in their columns' units."""
-        saved = self._get_column_file(allocation).read_value() or b""
-        return match_column_probes(saved, column_probes)
 
     def open_use_log(self, allocation: Allocation, is_synced: bool) -> UseLog:
         name = get_log_name(allocation)
@@ -217,10 +202,6 @@ class SampleOrders:
 
     def _get_snapshot_path(self, allocation: Allocation) -> Path:
         return self.directory / f"{_get_record_name(allocation)}.snapshot"
-
-    def _get_column_file(self, allocation: Allocation) -> StateFile[bytes]:
-        name = _get_record_name(replace(allocation, content_probes=allocation.content_probes[:PROBE_COUNT]))
-        return StateFile(self.directory / f"{name}.columns", bytes, is_synced=False)
 
     def _get_file(self, allocation: Allocation) -> StateFile[OrderRecord]:
         """A damaged file counts as lost: without it, unchanged data still continues."""

@@ -16,7 +16,6 @@ from gpsl.client.checks.global_changes import apply_changes, undo_global_changes
 from gpsl.client.checks.model_checker import ModelChecker
 from gpsl.client.checks.server_values import ServerValueGuard
 from gpsl.client.checks.split_check import check_split_model
-from gpsl.client.datasets.read_failures import ReadFailures
 from gpsl.client.passes.client_model import ClientModel
 from gpsl.client.passes.pass_cache import ChunkKey, PassCache, RetainedGraph, count_input_bytes
 from gpsl.client.passes.pure_layers import has_only_pure_layers
@@ -118,7 +117,6 @@ class ClientEngine:
         self.load_count = 0
         self.on_progress: Callable[[], None] = lambda: None
         """Is called before and after each load of samples."""
-        self.read_failures = ReadFailures()
         self.client_indices: set[int] = set()
         """The clients that use `task`. Only a simulation has several."""
         self.modified_dataset_types: set[type] = set()

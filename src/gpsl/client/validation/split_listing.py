@@ -165,10 +165,7 @@ def _list_samples(
             listing.is_overlapping = np.isin(other_rows, base_rows)
         elif source.has_validation:
             fingerprints = source.open_fingerprints(training_reader)
-            if reader:
-                training_keys = fingerprints.compute_complete_input_keys(timeout_s)
-            else:
-                training_keys = fingerprints.compute_input_keys(timeout_s, allows_random=False)
+            training_keys = fingerprints.compute_input_keys(timeout_s, allows_random=False)
             listing.training = SampleIds.from_inputs(training_keys[training_keys != UNREADABLE_KEY])
             listing.validation = SampleIds.from_inputs(keys)
             distinct_rows = np.unique(base_rows, return_index=True)[1]  # Oversampling repeats a sample.
