@@ -416,8 +416,17 @@ class ClusterState(msgspec.Struct):
         """Replace each revoked certificate with those that had replaced it, unless they are revoked too."""
         self.revocations += revocations
         replacements = self.find_replacements()
+        digests = {
+            serial: item.entry_digest
+            for item in revocations
+            if not item.remaining_serials
+            for serial in item.serials
+        }
         for entry in self.clients:
-            entry.serials = _resolve_serials(entry.serials, replacements)
+            serials = _resolve_serials(entry.serials, replacements)
+            if entry.serials and not serials and replacements.get(entry.last_serial) == []:
+                entry.revocation_digest = digests.get(entry.last_serial, b"")
+            entry.serials = serials
 
     def _add_serial(self, entry: ClientEntry, serial: int) -> None:
         """Amend the revocations that would otherwise undo this registration after a restore."""

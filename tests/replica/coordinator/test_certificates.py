@@ -157,6 +157,19 @@ def test_pending_renewal_does_not_undo_a_revocation(history, is_readmitted):
     assert preview == [4] * (is_readmitted and history != "renewed before the backup")
 
 
+@pytest.mark.parametrize(
+    "is_reported_together",
+    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, raises=AssertionError))],
+)
+def test_readmission_of_another_history_does_not_undo_a_restored_revocation(is_reported_together):
+    readmitted = register_client(api.RevokeClient("West"), api.RegisterClients([("West", 3)]))
+    revoked = register_client(api.RegisterClients([("East", 4)]), api.RevokeClient("West"))
+    reports, restored = [revoked.state.revocations, readmitted.state.revocations], register_client()
+    for report in [reports[0] + reports[1]] if is_reported_together else reports:
+        send_event(restored, local.RevocationsReported(report))
+    assert restored.state.clients[-1].serials == []
+
+
 @pytest.mark.parametrize("is_revoked_again", [False, True])
 def test_late_report_applies_no_readmission_through_a_revoked_predecessor(is_revoked_again):
     lost = register_client(api.RevokeClient("West"), api.RegisterClients([("West", 3)]))

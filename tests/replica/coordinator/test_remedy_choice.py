@@ -145,3 +145,36 @@ def test_outage_of_a_minute_within_the_accepted_count_drops_no_sample():
     leader = Leader()
     leader.run.accepted_unreadable_counts[0] = 200
     assert leader.measure_retry_time(0, 600, 700) > 60
+
+
+def test_one_retry_covers_all_ranges_within_the_accepted_count():
+    leader = Leader()
+    leader.run.accepted_unreadable_counts[0] = 24
+    for offset in (0, 1):  # An added sample shifts the ranges of the second epoch.
+        starts = range(offset, 400, 100)
+        assert [leader.measure_retry_time(start, start, start + 8) for start in starts] == [20, 0, 0, 20]
+        leader.end_epoch(24)
+
+
+@pytest.mark.parametrize(
+    ("accepted_count", "report_times", "expected"),
+    [
+        (8, [0, 10, 20], [False, False, True]),
+        (7, [0, 10, 20, 30], [False] * 4),
+        (8, [0, 500, 510, 520], [False, False, False, True]),
+    ],
+)
+def test_short_retry_elapses_without_a_window(accepted_count, report_times, expected):
+    leader, burst = Leader(), wire.RowFailure(0, "OSError", 8, burst_ranges=[(0, 8)])
+    leader.run.accepted_unreadable_counts[0] = accepted_count
+    assert [leader.reports.classify_burst(None, 0, burst, now) for now in report_times] == expected
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="all of a client's dropped samples count")
+def test_ended_burst_is_retried_beside_other_corrupt_samples():
+    leader = Leader()
+    leader.report_burst(0, 100, 130)
+    leader.reports.end_retries(0, 30)
+    leader.end_epoch(45)
+    leader.end_epoch(15)  # None of these is in the burst's range.
+    assert not leader.report_burst(1, 100, 130)

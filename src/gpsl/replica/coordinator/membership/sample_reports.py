@@ -47,6 +47,9 @@ MAX_COINCIDENTAL_RANGE = 16
 RECURRING_BURST_TIMEOUT_S = 10.0
 """For a burst that may be an accepted one. The report after this time, one retry later, is dropped."""
 
+MAX_UPLOAD_FAILURE_GAP_S = 60.0
+"""Failures of a client's uploads with a longer gap are separate outages."""
+
 Burst = local.UnreadableResult | wire.RowFailure
 
 
@@ -105,6 +108,14 @@ class _PersistentBursts:
         range_size = sum(stop - start for start, stop in event.burst_ranges)
         return max(event.burst_size, range_size) if range_size else self.estimated_size
 
+    def count_samples(self, event: Burst) -> int:
+        """Return the number of distinct samples in these bursts and that of `event`."""
+        sample_count = previous_stop = 0
+        for start, stop in sorted([*self.ranges, *event.burst_ranges]):
+            sample_count += max(0, stop - max(start, previous_stop))
+            previous_stop = max(previous_stop, stop)
+        return max(sample_count, self.estimated_size, event.burst_size)
+
     def _contains_range(self, bounds: tuple[int, int]) -> bool:
         start, stop = bounds
         is_coincidence = self.is_scattered and stop - start <= MAX_COINCIDENTAL_RANGE
@@ -132,6 +143,8 @@ class SampleReports:
         self._persistent_bursts: dict[int, _PersistentBursts] = defaultdict(_PersistentBursts)
         self._epoch_bursts: dict[tuple[int, int], _PersistentBursts] = defaultdict(_PersistentBursts)
         """By client and epoch, the part of `_persistent_bursts` whose retries have ended in that epoch."""
+        self._upload_failure_times: dict[int, tuple[float, float]] = {}
+        """By client, the times of the first and the last recurring burst without a window."""
         self._accepted_samples: dict[int, set[tuple[int, int]]] = defaultdict(set)
         """By client, the `unconfirmed_samples` whose loss an operator has accepted."""
 
@@ -215,7 +228,7 @@ class SampleReports:
 
     def classify_burst(self, window: Window | None, client: int, burst: Burst, now: float) -> bool:
         """Return whether the unreadable samples may be dropped. If they may be an outage, hold `window`."""
-        if not self._is_outage(window, client, burst):
+        if not self._is_outage(window, client, burst, now):
             return True
         if window:
             detail = f"at least {burst.burst_size} of its samples are unreadable ({burst.detail}); retrying"
@@ -322,20 +335,36 @@ class SampleReports:
         if head_error and run.pending_epoch:
             self._changes.propose_change(head_error)
 
-    def _is_outage(self, window: Window | None, client: int, event: Burst) -> bool:
-        if not event.burst_size or self._epoch_bursts[client, self._epoch_index].contains_burst(event):
+    def _is_outage(self, window: Window | None, client: int, event: Burst, now: float) -> bool:
+        epoch_bursts = self._epoch_bursts[client, self._epoch_index]
+        if not event.burst_size or epoch_bursts.contains_burst(event):
             return False
         bursts, timeout_s = self._persistent_bursts[client], self._timeout_s
         is_known = bursts.contains_burst(event)
         if is_known and 2 * self._count_previous_drops(client) >= bursts.get_min_sample_count(event):
             return False
-        if is_known or event.burst_size <= self._get_accepted_count(client):
+        accepted_count = self._get_accepted_count(client)
+        if is_recurring := is_known or event.burst_size <= accepted_count:
             timeout_s = min(timeout_s, RECURRING_BURST_TIMEOUT_S)
-        held = self._held.get((client, window.spec.window)) if window else None
-        if held is None or held.outage_duration_s < timeout_s:
-            return True
-        self._add_burst(client, event)
-        return False
+        if epoch_bursts.ranges and event.burst_ranges and epoch_bursts.count_samples(event) <= accepted_count:
+            has_timed_out = True  # One retry in an epoch covers all ranges within `accepted_count`.
+        elif window:
+            held = self._held.get((client, window.spec.window))
+            has_timed_out = held is not None and held.outage_duration_s >= timeout_s
+        else:
+            has_timed_out = is_recurring and self._record_upload_failure(client, now) >= 2 * timeout_s
+        if has_timed_out:
+            self._add_burst(client, event)
+            self._upload_failure_times.pop(client, None)
+        return not has_timed_out
+
+    def _record_upload_failure(self, client: int, now: float) -> float:
+        """Return the duration of the consecutive bursts of `client` in rows that no window needs yet."""
+        first_time, last_time = self._upload_failure_times.get(client, (now, now))
+        if now - last_time > MAX_UPLOAD_FAILURE_GAP_S:
+            first_time = now
+        self._upload_failure_times[client] = first_time, now
+        return now - first_time
 
     def _add_burst(self, client: int, burst: Burst) -> None:
         self._persistent_bursts[client].add_burst(burst)
