@@ -17,6 +17,6 @@ Cases: `pipelined_run_forgets_lasting_burst`, `added_sample_retries_accepted_bur
 
 **Rejected.** A brief retry in every epoch would cost permanently corrupt files 20 s in each, however short it is.
 
-**Cost.** A list whose indices shift in each epoch waits 20 s for each corrupt range in each. An outage of the third kind that exceeds 20 s drops samples, subject to the drop guard. A burst that the guard never held needs a full retry after a failover, a continuation or a shift, as before.
+**Cost.** A list whose indices shift in each epoch waits 20 s in each, [for all its ranges](short-retry-stops-uploads.md). An outage of the third kind that exceeds 20 s drops samples, subject to the drop guard. A burst that the guard never held needs a full retry after a failover, a continuation or a shift, as before.
 
 **Tests.** The last three in tests/replica/coordinator/test_remedy_choice.py, and `test_accepted_burst_needs_no_acceptance_after_a_failover_in_a_later_epoch` in the simulation.
