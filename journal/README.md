@@ -133,6 +133,7 @@ figures can be out of date. The [manual](../docs/README.md) describes the presen
 - [Which code for runs from before 0.4.0 was removed](decisions/upgrade-emulation-removed.md)
 - [Subpackages by job](decisions/package-layout.md)
 - [Tests that earlier fixes had weakened](decisions/weakened-tests.md)
+- [The state of the reviews' defects, the leads and the later finds in 0.6.0](decisions/defect-reviews.md)
 - [The history check of 0.5.0](decisions/history-check.md)
 - [A window has one state machine](decisions/window-state-machine.md)
 - [Rewriting the manual, and trying it as a new user](decisions/manual.md)
