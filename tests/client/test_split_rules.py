@@ -167,6 +167,14 @@ def test_part_that_is_appended_to_an_inner_dataset_moves_no_sample(grown_index):
     assert [number for number in list_validation_numbers() if number < 600] == expected
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it equals an insertion into `a + b + c`")
+def test_addition_to_the_first_part_moves_no_sample_of_the_second():
+    first, second, added = map(create_part_with_local_ids, range(3))
+    expected = list_numbers(split_dataset(ConcatDataset([first, second]), 0.3)[1])
+    numbers = list_numbers(split_dataset(ConcatDataset([first + added, second]), 0.3)[1])
+    assert [number for number in numbers if number < 200] == expected
+
+
 def test_parts_that_are_appended_by_addition_have_stable_and_distinct_splits():
     dataset, expected = create_part_with_local_ids(0), None
     for index in range(1, 8):
