@@ -24,3 +24,6 @@ So is a scratch attribute that one method assigns and another reads, and a value
 **Test.** tests/replica/trainer/test_shared_methods.py, tests/model/test_value_flow.py.
 
 **Cost.** One more scan of the client half's functions in a process. Not measured.
+
+**A regression of the narrower rule.** An attribute that each reader assigns first counted as scratch, even if other state was derived from it (`value_derived_from_stored_step_hides_schedule`, by an independent test).
+It no longer does: `DerivedHistory`. That test also saw nine variants that 0.5.0 misses too, such as `if step is None: step = self.step` before `self.step = step`.

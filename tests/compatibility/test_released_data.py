@@ -101,8 +101,12 @@ def test_unfinished_run_continues_as_its_release_would(release, tmp_path, monkey
     summary, result = continue_run(release, tmp_path)
     expected_summary = json.loads((release / "continued" / "summary.json").read_text())
     cpu_classes = {record.build.cpu_class for record in result.list_commands(RecordBuild)}
-    if len(cpu_classes) > 1 and (discards := result.list_commands(DiscardSealedWindows)):
+    may_discard = release.name == "30b5bc1-pipelined-unfinished" and len(cpu_classes) > 1
+    if may_discard and (discards := result.list_commands(DiscardSealedWindows)):
         # Another processor may not reproduce the activations of the window that the release has sealed.
+        for key in ("run_id", "borrowed_samples", "max_staleness_steps"):
+            assert summary[key] == expected_summary[key]
+        assert {event["event"] for event in summary["membership_events"]} == {"discard"}
         assert [discard.step for discard in discards] == [result.list_commands(RecordBuild)[-1].step]
         batch_size = result.list_commands(StartRun)[-1].settings.training.batch_size
         discarded_count = sum(map(len, discards[0].positions.values()))

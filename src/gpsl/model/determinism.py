@@ -17,7 +17,6 @@ VECTOR_MATH_FUNCTIONS = (
 def require_deterministic_kernels(device: torch.device) -> None:
     """An operation without such a kernel then raises. Call this again after a Task's code has run."""
     _disable_compilers()
-    _select_vector_math_kernels()
     if device.type != "cuda":
         return
     os.environ.setdefault("CUBLAS_WORKSPACE_CONFIG", ":4096:8")
@@ -36,10 +35,11 @@ def order_cpu_kernels(thread_count: int, device: torch.device) -> None:
 
 
 @functools.cache
-def _select_vector_math_kernels() -> None:
+def select_vector_math_kernels() -> None:
     """Call each function on one thread. If several make its first call, MKL 2024 may use an inexact kernel.
 
-    See https://github.com/pytorch/pytorch/issues/188792.
+    See https://github.com/pytorch/pytorch/issues/188792. MKL reads its environment variables at this call, so
+    it follows the import of the Task, which may set them.
     """
     for dtype in (torch.float32, torch.float64):
         for function in VECTOR_MATH_FUNCTIONS:

@@ -14,7 +14,11 @@ import torch
 from gpsl.errors import ConfigurationError, GpslError, TaskError
 from gpsl.logs import escape_surrogates
 from gpsl.model.batch_norm import check_batch_independence, refreeze_scripted_layers
-from gpsl.model.determinism import describe_nondeterministic_kernel, require_deterministic_kernels
+from gpsl.model.determinism import (
+    describe_nondeterministic_kernel,
+    require_deterministic_kernels,
+    select_vector_math_kernels,
+)
 from gpsl.model.package_imports import has_package_directory
 from gpsl.model.private_generators import PrivateGenerators
 from gpsl.model.randomness import seed_generators
@@ -71,6 +75,7 @@ def import_task_class(name: str) -> type[Task]:
 
 def load_task(settings: RunSettings) -> Task:
     task_class = import_task_class(settings.training.task)
+    select_vector_math_kernels()
     _find_module_generators(task_class).reset_all()
     seed_generators(
         torch.device("cpu"), settings.training.seed, "task", shares_seed=not settings.has_independent_seeds

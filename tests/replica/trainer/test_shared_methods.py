@@ -31,6 +31,17 @@ class OptionalAssignment(Schedule):
         return 1 + self.step
 
 
+class DerivedHistory(Schedule):
+    def __init__(self):
+        self.history = [0]
+
+    def get_factor(self, step=None):
+        if step is not None:
+            self.step = step
+            self.history.append(self.step)
+        return 1 + self.history[-1]
+
+
 class OptionalIncrement(Schedule):
     def get_factor(self, advances=False):
         if advances:
@@ -242,6 +253,7 @@ class SharedMethodTask(ConfigurableTask):
     "schedule_class",
     [
         OptionalAssignment,
+        DerivedHistory,
         OptionalIncrement,
         EarlyReturn,
         ZeroDefault,

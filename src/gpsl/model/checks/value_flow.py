@@ -106,9 +106,15 @@ class ValueFlow:
 
     def can_affect_result(self, name: str) -> bool:
         """Return whether `name` can reach a result or an argument of the functions that other code calls."""
-        if all(_reads_only_after_assignment(reader, name) for reader in self._readers.get(name, ())):
+        dependents = self.find_dependents([name])
+        written_keys = {
+            key for x in dependents if not _returns_value(x) for key in self._iterate_written_keys(x)
+        }
+        has_derived_state = any(isinstance(key, str) and key not in ("", name) for key in written_keys)
+        readers = self._readers.get(name, ())
+        if not has_derived_state and all(_reads_only_after_assignment(reader, name) for reader in readers):
             return False
-        for statement in self.find_dependents([name]):
+        for statement in dependents:
             function_name = getattr(statement.function, "name", "<lambda>")
             is_entry = function_name in _ENTRY_NAMES or function_name not in self._readers
             if is_entry and _returns_value(statement):
