@@ -22,6 +22,15 @@ Labels are accepted column by column, and copied from several datasets if those 
 | Probe more rows | Not built: detection alone costs the epoch. |
 
 **Cost.** Two snapshots for each such load, and one in memory for each open epoch: 8 bytes for each list item, and at most 8 MiB of arrays. The time was not measured.
+A snapshot also keeps the entries that a Task's cache has evicted: 80 images instead of 20 in `snapshot_retains_evicted_cache_entries`.
+
+**Regressions of the snapshot,** found by an independent test, and tested in tests/client/test_task_snapshot.py:
+
+| Case | Symptom | Fix |
+| --- | --- | --- |
+| `snapshot_makes_task_tensor_unresizable` | A client crashed, because `Tensor.numpy` had fixed the size of a tensor that the Task used with `out=`. | The snapshot clones it. |
+| `snapshot_acts_with_constant_labels` | A load that opened one table twice looked like a change. | Equal digests count once. |
+| `snapshot_restores_closed_file` | A closed file was restored, so no sample was readable. | The restoration is undone if only the last load's variables give a readable probe. Only the probes then guard a shared table. |
 
 **Open.** Each has a README line.
 

@@ -70,8 +70,8 @@ def count_corrections(files: Sequence["LabelsFile"]) -> int:
 
 
 def hash_tables(files: Sequence["LabelsFile"]) -> bytes:
-    """Return a digest of the rows that a load has got from `files`."""
-    return b"".join(file.table_digest for file in files)
+    """Return a digest of the rows that a load has got from `files`, however often it opened each."""
+    return b"".join(dict.fromkeys(file.table_digest for file in files))
 
 
 def open_labels_file(path: Path, read_table: "functools.partial[LabelTable]") -> "LabelsFile":

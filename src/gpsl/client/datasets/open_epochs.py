@@ -229,7 +229,7 @@ class OpenEpochs:
             with _convert_load_errors():
                 self._set_dataset(data, dataset)
         if digest != data.table_digest or data.is_load_rejected:
-            data.source.snapshots.restore_snapshot(data.snapshot)
+            _restore_variables(data)
         data.record_fingerprints()
         data.content_probes = b""
         if data.allocation:
@@ -258,8 +258,8 @@ class OpenEpochs:
         if is_accepted or self._has_overwritten_targets(data):
             vars(data).update(vars(candidate))
             return True
-        data.source.snapshots.restore_snapshot(former := data.snapshot)
-        current = candidate.snapshot
+        _restore_variables(data)
+        former, current = data.snapshot, candidate.snapshot
         copied_count = matcher.copy_labels(
             former.iterate_replaced_values(current) if former and current else ()
         )
@@ -274,7 +274,7 @@ class OpenEpochs:
 
     def _has_overwritten_targets(self, data: EpochData) -> bool:
         """Return whether the last load has changed a probed target that `data.snapshot` does not restore."""
-        data.source.snapshots.restore_snapshot(data.snapshot)
+        _restore_variables(data)
         former = data.initial_fingerprints
         current = compute_fingerprints(data.loader, list(former))
         data.source.snapshots.restore_snapshot(data.source.last_snapshot)
@@ -337,7 +337,7 @@ class OpenEpochs:
     def _restore_adopted_variables(self, data: EpochData) -> None:
         """A load of the present instance of the Task, for validation, may have read other tables."""
         if data.is_load_rejected or hash_tables(self.source.labels_files) != data.table_digest:
-            data.source.snapshots.restore_snapshot(data.snapshot)
+            _restore_variables(data)
 
     def open_allocation(self, allocation: Allocation) -> EpochData:
         """Return the data of `allocation`, which is not necessarily selected."""
@@ -504,6 +504,20 @@ class OpenEpochs:
         if self._use_log is None:
             self._use_log = self.orders.open_use_log(allocation, self._is_synced)
         return self._use_log
+
+
+def _restore_variables(data: EpochData) -> None:
+    """Restore `data.snapshot`, unless only the last load's variables work, as if that has closed a file."""
+
+    def has_readable_probe() -> bool:
+        return any(compute_fingerprints(data.loader, [row]) for row in data.initial_fingerprints)
+
+    snapshots = data.source.snapshots
+    snapshots.restore_snapshot(data.snapshot)
+    if data.snapshot and data.snapshot.changed_keys and not has_readable_probe():
+        snapshots.restore_snapshot(data.source.last_snapshot)
+        if not has_readable_probe():
+            snapshots.restore_snapshot(data.snapshot)
 
 
 def _compute_reload_time(started_at: float) -> float:

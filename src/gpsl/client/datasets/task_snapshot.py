@@ -75,16 +75,25 @@ class _EntriesCopy:
 
 
 class _ArrayCopy:
-    def __init__(self, owner: Any, array: Any) -> None:
-        """`array` shares its memory with `owner`."""
-        self.owner, self._array, self._values = owner, array, array.copy()
+    def __init__(self, owner: Any) -> None:
+        self.owner = owner
+        self._values = self._copy_values()
 
     def find_changed_keys(self) -> set[Any]:
-        return set() if self._array.tobytes() == self._values.tobytes() else {...}
+        with contextlib.suppress(TypeError, RuntimeError):  # The tensor now requires a gradient.
+            return set() if self._copy_values().tobytes() == self._values.tobytes() else {...}
+        return set()
 
     def restore_keys(self, keys: set[Any]) -> None:
-        with contextlib.suppress(ValueError):  # The array is read-only, or has another shape.
-            self._array[...] = self._values
+        if tuple(self.owner.shape) == self._values.shape:
+            with contextlib.suppress(ValueError, RuntimeError):  # It is read-only.
+                self.owner[...] = (
+                    torch.from_numpy(self._values) if torch.is_tensor(self.owner) else self._values
+                )
+
+    def _copy_values(self) -> Any:
+        """`Tensor.numpy` would keep the Task from ever resizing its own tensor."""
+        return self.owner.clone().numpy() if torch.is_tensor(self.owner) else self.owner.copy()
 
 
 class TaskSnapshot:
@@ -158,10 +167,9 @@ class TaskSnapshot:
 
     def _copy_array(self, value: Any) -> None:
         with contextlib.suppress(TypeError, RuntimeError):  # NumPy has no view of this tensor.
-            array = value.numpy() if torch.is_tensor(value) else value
-            if self._array_byte_count + array.nbytes <= MAX_ARRAY_BYTES:
-                self._array_byte_count += array.nbytes
-                self._copies[id(value)] = _ArrayCopy(value, array)
+            if self._array_byte_count + value.nbytes <= MAX_ARRAY_BYTES:
+                self._copies[id(value)] = _ArrayCopy(value)
+                self._array_byte_count += value.nbytes
 
     def _is_task_module(self, name: object) -> bool:
         """Return False for the standard library, gpsl, and installed packages other than the Task's."""
