@@ -11,3 +11,5 @@ Case `frozen_client_keeps_every_dataset`, found by an independent test of the cl
 **Test.** tests/client/test_closed_epochs.py.
 
 **Cost.** None.
+
+**A lead.** The case failed once at 1cf064d2, on a busy host, with a growth of 16.6 datasets for a limit of 15. Five more runs gave 7.3 to 12.9, and five at 467c9783 gave 6.2 to 13.0. Why the growth varies was not traced.

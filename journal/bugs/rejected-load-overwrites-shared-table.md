@@ -35,6 +35,8 @@ A snapshot also keeps the entries that a Task's cache has evicted: 80 images ins
 **Open.** Each has a README line.
 
 - A table in a file, in a library's object that is changed in place, or in a larger array that is overwritten, is not restored. Above 16 simulated clients, only attributes are. Only the probes guard these. An `xfail` test shows the file.
+- `snapshot_restores_closed_file_of_one_part`, a regression: one readable probe keeps the restoration. No fix was tried; comparing the sets of readable probes should do.
+- `snapshot_makes_task_array_unresizable`, a regression: `ndarray.resize` counts the snapshot's reference, and so does closing an `mmap`. No fix was tried.
 - `caching_wrapper_misses_corrections`: a cached row does not show its image. It has a script and an `xfail` test.
 - After a continuation, a rejected correction does not reach the stored validation split. It has an `xfail` test.
 

@@ -27,3 +27,6 @@ So is a scratch attribute that one method assigns and another reads, and a value
 
 **A regression of the narrower rule.** An attribute that each reader assigns first counted as scratch, even if other state was derived from it (`value_derived_from_stored_step_hides_schedule`, by an independent test).
 It no longer does: `DerivedHistory`. That test also saw nine variants that 0.5.0 misses too, such as `if step is None: step = self.step` before `self.step = step`.
+
+**Open, a regression of that.** A statistic of a scratch attribute now pauses the run, although nothing reads it (`scratch_value_with_statistic_pauses_run`, by an independent test).
+No fix was tried. The pause names its cause, and the bug that it replaced was silent.

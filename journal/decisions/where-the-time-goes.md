@@ -63,3 +63,14 @@ At ad27c1d2, in three more alternating runs:
 In the last run with the fixes, the host withheld the cores for 1,064 s in all, against 2 to 14 s in the others. The other two cost about 6% of the time and 15% of the CPU time. That was not traced to a fix.
 
 Before its inventory became one pass, a dataset without ids was loaded 4.2 times an epoch instead of 2.2, until its two passes reach their time limit: 62 s instead of 35 for three epochs of 960 samples at 4 ms, in one run each on a busy machine.
+
+At 1cf064d2, in three more alternating runs:
+
+| | e987dbab | With the fixes |
+| --- | --- | --- |
+| `workloads/availability.toml` | 82.0, 45.5, 47.2 s | 48.0, 52.7, 55.2 s |
+| Exact steps a second, 16 clients | 31.6, 44.1, 42.9 | 23.1, 33.8, 38.5 |
+| CPU time of both, with the audits | 1,204, 994, 989 s | 1,265, 1,311, 1,236 s |
+| Time for which the host withheld the cores | 61, 4, 1 s | 23, 83, 7 s |
+
+The medians are 12% more time, 21% fewer exact steps and 27% more CPU time, on a noisy host. That was not traced to a fix either.
