@@ -307,3 +307,19 @@ def test_records_from_a_backup_make_the_use_unknown_before_the_client_connects(t
     run.write_files(tmp_path)
     run.commit_windows()
     assert "use is unknown" in look_up_unused_index(tmp_path)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a later epoch shows the replacement")
+def test_superseded_upload_of_the_last_epoch_is_not_reported_as_unused(tmp_path):
+    run = build_stored_run()
+    uploads = [record for record in run.uploads[0] if record.epoch == 1]
+    run.uploads[0][:0] = [replace(record, list_digest=bytes(32)) for record in uploads]
+    index = str(run.get_order(0, run.state.epoch.allocations[0])[0])
+    run.write_files(tmp_path)
+    use = wire.PastUse([], run.state.build_final_progress(0))
+    open_announced_worker(tmp_path, run).record_past_use(use)
+    lookup = find_sample_uses(index, tmp_path, tmp_path / "records" / "clinic-0")
+    states = {item.state for item in lookup.uploads if item.epoch == 1}
+    if "trained" not in states:
+        raise RuntimeError(f"the last step has not borrowed index {index}")
+    assert "untrained" not in states
