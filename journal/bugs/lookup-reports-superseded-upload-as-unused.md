@@ -1,4 +1,4 @@
-# The lookup says both "used" and "not used" of one epoch (open)
+# The lookup says both "used" and "not used" of one epoch
 
 No case. Found by the independent history check, in one run.
 
@@ -6,6 +6,6 @@ No case. Found by the independent history check, in one run.
 
 **Cause.** `_is_list_replaced` recognizes the superseded list only once a later epoch is reported.
 
-**Fix.** None has been tried.
+**Fix.** An epoch uses a sample once, so a use in an epoch removes the answer "not used" for its other uploads. The exception is an index of the latest list, which can name another sample. It costs nothing.
 
-**Test.** `test_superseded_upload_of_the_last_epoch_is_not_reported_as_unused` (`xfail`).
+**Test.** `test_superseded_upload_of_the_last_epoch_is_not_reported_as_unused`.

@@ -309,7 +309,6 @@ def test_records_from_a_backup_make_the_use_unknown_before_the_client_connects(t
     assert "use is unknown" in look_up_unused_index(tmp_path)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a later epoch shows the replacement")
 def test_superseded_upload_of_the_last_epoch_is_not_reported_as_unused(tmp_path):
     run = build_stored_run()
     uploads = [record for record in run.uploads[0] if record.epoch == 1]
@@ -320,6 +319,4 @@ def test_superseded_upload_of_the_last_epoch_is_not_reported_as_unused(tmp_path)
     open_announced_worker(tmp_path, run).record_past_use(use)
     lookup = find_sample_uses(index, tmp_path, tmp_path / "records" / "clinic-0")
     states = {item.state for item in lookup.uploads if item.epoch == 1}
-    if "trained" not in states:
-        raise RuntimeError(f"the last step has not borrowed index {index}")
-    assert "untrained" not in states
+    assert states == {"trained"}

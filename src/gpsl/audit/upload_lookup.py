@@ -68,6 +68,7 @@ def find_uploads(run_directory: Path, find_index: FindIndex, has_all_reports: bo
     """By reopened epoch, the positions that the previous epoch's last step has borrowed."""
     first_keys = {(epoch, part.allocation.digest) for epoch, part in first_lists.items()}
     borrowing_epochs = set()
+    outcomes: list[tuple[SampleUpload, bytes]] = []
     keys = readabilities.keys() | allocations.keys()
     for epoch, digest in sorted(keys, key=lambda key: (key[0], key not in first_keys, key[1])):
         index, is_dataset_index = find_index(run_id, epoch, digest)
@@ -86,6 +87,12 @@ def find_uploads(run_directory: Path, find_index: FindIndex, has_all_reports: bo
         if upload.state != "trained" and not has_all_reports:
             upload = msgspec.structs.replace(upload, state="unknown", after_step=0)
         if upload.state == "trained" or True in uploads:
+            outcomes.append((upload, digest))
+    trained_epochs = {upload.epoch for upload, _ in outcomes if upload.state == "trained"}
+    for upload, digest in outcomes:
+        # An epoch uses a sample once. Only an index of the latest list can still name another sample.
+        can_follow_use = upload.is_dataset_index and digest == last_digests.get(upload.epoch)
+        if upload.state != "untrained" or upload.epoch not in trained_epochs or can_follow_use:
             yield upload
 
 
