@@ -8,6 +8,6 @@ Case `accept_build_omits_task_code`, found by an independent check of the fixes.
 
 **Fix.** The command waits for the Task, and the leader refuses such a build.
 
-**Test.** `test_build_without_the_task_code_is_not_accepted` in tests/coordinator/test_operator_requests.py.
+**Test.** `test_build_without_the_task_code_is_not_accepted` in tests/replica/coordinator/test_operator_requests.py.
 
 **Cost.** None.

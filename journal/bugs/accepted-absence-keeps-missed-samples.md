@@ -9,7 +9,7 @@ After `gpsl run accept-loss`, those samples still counted, and held the next sma
 
 **Fix.** An accepted absence writes it too.
 
-**Tests.** `test_accepted_absence_*` in tests/coordinator/test_operator_requests.py, and
-`test_departure_is_held_for_*` in tests/coordinator/test_drop_guard.py.
+**Tests.** `test_accepted_absence_*` in tests/replica/coordinator/test_operator_requests.py, and
+`test_departure_is_held_for_*` in tests/replica/coordinator/test_drop_guard.py.
 
 **Cost.** One more entry.

@@ -5,4 +5,4 @@
 - **How it showed:** A `ValueError` at every restore after `add_param_group`.
 - **Cause:** A restore required the groups of a new optimizer.
 - **Fix:** It adds the missing groups from [the saved names](optimizer-order-failover.md).
-- **Test:** `tests/training/test_parameter_structure.py`.
+- **Test:** `tests/replica/trainer/test_parameter_structure.py`.

@@ -8,6 +8,6 @@ Case `batch_size_after_cut_refused`, found by an independent test of Tasks.
 
 **Fix.** The shape is itself a value from before the cut, so only a use of another element raises.
 
-**Test.** tests/training/test_output_shapes.py.
+**Test.** tests/replica/trainer/test_output_shapes.py.
 
 **Cost.** None.

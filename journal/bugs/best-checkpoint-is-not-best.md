@@ -12,7 +12,7 @@ samples, and a result on other samples than the best one must also beat the earl
 until a new best one covers the same samples. One total order on the clients common to all results was rejected, since a
 later result could then make a deleted checkpoint the best. Stored evaluations replay by the rule that wrote them.
 
-**Test.** tests/coordinator/test_early_stopping.py.
+**Test.** tests/ledger/test_early_stopping.py.
 
 **Cost.** Ledger record 5 and snapshot 6. `keep_checkpoints` keeps one more state for each set of samples that has had
 the best result.

@@ -15,6 +15,6 @@ by exactly 0 without the mode, so they do not confirm the cause either.
 
 **Untried.** Computing in float32 while the tensors still report bfloat16.
 
-**Test.** `test_rounding_that_depends_on_the_batch_is_no_mixing` in tests/training/test_output_shapes.py, as an expected failure.
+**Test.** `test_rounding_that_depends_on_the_batch_is_no_mixing` in tests/replica/trainer/test_output_shapes.py, as an expected failure.
 
 **Cost.** None.

@@ -11,6 +11,6 @@ Case `blocked_client_returns_without_end`, a lead from a review of [the rule for
 
 Rejected: judging every second silence so. Two network outages in a row would then cost a healthy client the rest of its epoch.
 
-**Test.** `test_silent_client_stops_returning_only_if_its_own_pass_blocks_it` in tests/cluster_simulation/test_timeout_costs.py.
+**Test.** `test_silent_client_stops_returning_only_if_its_own_pass_blocks_it` in tests/simulations/cluster/test_timeout_costs.py.
 
 **Cost.** One field in client protocol 4. One field in `RecordTimers`, and two entries for each such return: without them, each failover allowed one more timeout (`test_next_leader_knows_that_the_own_pass_of_a_client_has_blocked_it`).

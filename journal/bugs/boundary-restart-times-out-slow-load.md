@@ -11,7 +11,7 @@ Cases `boundary_restart_times_out_slow_load`, `corrupt_boundary_sample_times_out
 **Fix.** The client sends `DatasetLoaded` after each call. The leader counts it as contact, and subtracts its duration
 from the client's wait: at most 5 timeouts between two replies, and nothing after the client has reported a problem.
 
-**Test.** tests/coordinator/test_load_time.py, and `test_restarted_client_reports_each_load`.
+**Test.** tests/replica/coordinator/test_load_time.py, and `test_restarted_client_reports_each_load`.
 
 **Cost.** One more message in client protocol 4. A client that keeps loading and crashing holds training for up to
 6 timeouts instead of 1. A new leader counts those from 0.

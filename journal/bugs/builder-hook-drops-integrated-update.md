@@ -9,6 +9,6 @@ integrator loaded its state.
 
 **Fix.** The hooks apply to the integrated update's gradients too.
 
-**Test.** `test_gradient_hook_of_the_builder_keeps_the_integrated_update` in tests/training/test_builder_state.py.
+**Test.** `test_gradient_hook_of_the_builder_keeps_the_integrated_update` in tests/replica/trainer/test_builder_state.py.
 
 **Cost.** None.

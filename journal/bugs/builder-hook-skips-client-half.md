@@ -9,6 +9,6 @@ Case `builder_hook_skips_client_half`, found by an independent check of the trai
 **Fix.** The trainer applies those hooks to the window's mean gradient, before clipping. A refusal was rejected, because
 it would stop a stored run.
 
-**Test.** tests/training/test_builder_state.py.
+**Test.** tests/replica/trainer/test_builder_state.py.
 
 **Cost.** A copy of the gradients in each window.

@@ -9,6 +9,6 @@ Case `capped_upload_times_out`, found by an independent test of the clients' net
 **Fix.** A heartbeat interval in which a reply keeps arriving does not count toward the timeout. One in which a message
 ends does, so repeated invalid replies still time out.
 
-**Test.** `test_only_an_unfinished_upload_is_no_lack_of_progress` in tests/coordinator/test_gateway.py.
+**Test.** `test_only_an_unfinished_upload_is_no_lack_of_progress` in tests/replica/gateway/test_gateway.py.
 
 **Cost.** None.

@@ -11,6 +11,6 @@ its training flags cleared. In any mode, a gradient of the second output row for
 Without such a gradient, as with tokens, it still escapes if the model draws random numbers in both modes, or if it is random and
 mixes only in training.
 
-**Test.** tests/training/test_output_shapes.py.
+**Test.** tests/replica/trainer/test_output_shapes.py.
 
 **Cost.** At least 20 more passes of two samples in the check, and backward passes if random numbers shift. A stored run with such a layer is refused.

@@ -10,4 +10,4 @@ preferred to `uplink`.
 **Fix.** A title is parsed into a name and a unit, which is the default of its cells. Names rank first. A bandwidth
 column with an unknown unit, or two of equal rank, are refused.
 
-**Tests.** `tests/tuning/test_inputs.py`.
+**Tests.** `tests/planning/test_inputs.py`.

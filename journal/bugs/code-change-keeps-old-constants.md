@@ -11,7 +11,7 @@ non-persistent buffer that still has its hash gets the new value, unless two new
 schedulers keep their `state_dict`s, as from a PyTorch checkpoint. Not saving unchanged numbers was rejected, because a
 constructor may draw them without a seed.
 
-**Test.** tests/training/test_task_code.py.
+**Test.** tests/model/test_task_code.py.
 
 **Cost.** 8 bytes for each attribute in training state 4. A state of 0.3.0 has no hashes until one more step has
 committed.

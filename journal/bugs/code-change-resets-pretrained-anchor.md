@@ -10,6 +10,6 @@ one without.
 **Fix.** Both come from an instance without them. A value also stays if the builders give it another content with the
 committed weights.
 
-**Test.** tests/training/test_task_code.py.
+**Test.** tests/model/test_task_code.py.
 
 **Cost.** One more instance of the model when a run starts from initial weights.

@@ -9,6 +9,6 @@ Case `comment_changes_build`, found by a check of an earlier fix.
 **Fix.** They omit comments and blank lines. A digest of the syntax tree was rejected, because it differs between
 versions of Python.
 
-**Test.** tests/training/test_task_code.py.
+**Test.** tests/model/test_task_code.py.
 
 **Cost.** None.

@@ -8,6 +8,6 @@ Case `commit_age_hides_stall`, found by an independent test of the operator's co
 
 **Fix.** Only a pause, the run's end and the off hours are idle, and such records reset nothing.
 
-**Test.** `test_record_of_waiting_does_not_reset_the_commit_age` in tests/coordinator/test_operator_requests.py.
+**Test.** `test_record_of_waiting_does_not_reset_the_commit_age` in tests/replica/coordinator/test_operator_requests.py.
 
 **Cost.** None.

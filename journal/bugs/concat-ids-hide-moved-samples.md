@@ -16,3 +16,5 @@ That exemption first raised for ids in a NumPy array (`array_ids_beside_concat`)
 
 **Open.** With independent numbering, an id without its index names several samples, so only the 17 fingerprints can show a move.
 Comparing those ids anyway refuses valid data (`test_independently_numbered_parts_can_grow_and_shrink`). Test: `test_sample_of_independently_numbered_parts_cannot_move`.
+
+**Later.** A redesign [removed or replaced](../decisions/removed-split-tests.md) tests that this entry names.

@@ -15,6 +15,8 @@ a horizon differ from a plain loop by over 2%. Before, 1,307 did, and 1,374 with
 a decay that stalls because it is rounded to 4 decimals is repeated as if unrounded. The others include
 [isolated reductions](continuation-keeps-horizon-reduction.md), and a decay beside `eta_min` or `SequentialLR`, for which one merged factor is inexact.
 
-**Test.** `test_exponential_decay_of_a_tensor_rate_is_repeated` and the `tensor decay` and `rounded decay` changes in tests/training/test_longer_horizon.py.
+**Test.** `test_exponential_decay_of_a_tensor_rate_is_repeated` and the `tensor decay` and `rounded decay` changes in tests/replica/trainer/test_longer_horizon.py.
 
 **Cost.** Seven more values for each recorded change. A slow rounded decay is discarded while it still fits a line.
+
+**Later.** d6c0acda changed this code, and removed `test_exponential_decay_of_a_tensor_rate_is_repeated`.

@@ -8,6 +8,6 @@ Case `continuation_discards_warm_up`, a lead from an independent check of recent
 
 **Fix.** Consecutive changes that end rising are repeated as one increase. A reduction directly after them is a change of its own.
 
-**Test.** The `warm-up` change in tests/training/test_longer_horizon.py.
+**Test.** The `warm-up` change in tests/replica/trainer/test_longer_horizon.py.
 
 **Cost.** A finished warm-up whose length follows from `total_steps` is repeated with its old length.

@@ -17,6 +17,6 @@ A first version also discarded an exponential decay whose last factor a minimum 
 The values alone cannot show whether a single reduction, or one by a constant factor, follows from `total_steps`. Those
 stay, as they do in a checkpoint of plain PyTorch.
 
-**Test.** The `cooldown`, `bounded decay` and `reversed` changes in tests/training/test_longer_horizon.py.
+**Test.** The `cooldown`, `bounded decay` and `reversed` changes in tests/replica/trainer/test_longer_horizon.py.
 
 **Cost.** None.

@@ -12,6 +12,8 @@ own end. A cooldown in stairs stays too, even at 0. Release 0.3.0 discarded ever
 under the new horizon. That passed this test, and the one for a state of 0.3.0. But a hook that clamps gradients raised
 `AttributeError`, and a reduction by 1,000 in `compute_loss` was lost. It was undone, and both remain known issues.
 
-**Test.** `test_continuation_omits_a_reduction_that_followed_from_the_old_horizon` in tests/training/test_longer_horizon.py, as an expected failure.
+**Test.** `test_continuation_omits_a_reduction_that_followed_from_the_old_horizon` in tests/replica/trainer/test_longer_horizon.py, as an expected failure.
 
 **Cost.** None.
+
+**Later.** d6c0acda changed this code, and removed `test_continuation_omits_a_reduction_that_followed_from_the_old_horizon`.

@@ -5,4 +5,4 @@
 - **How it showed:** A `ValueError` of `LambdaLR` at the first added step.
 - **Cause:** The new scheduler was built for the optimizer's initial groups.
 - **Fix:** The optimizer gets a group for each of the saved scheduler's base rates before `build_scheduler` runs. A failover needs the same for a `LambdaLR`, whose functions are not saved.
-- **Test:** `tests/training/test_parameter_structure.py`.
+- **Test:** `tests/replica/trainer/test_parameter_structure.py`.

@@ -10,4 +10,4 @@ never decayed.
 **Fix.** They omit the clients that an operator has excluded, and those that have left and not reconnected. The current
 epoch counts a deferred client's samples, which it had omitted. It costs nothing.
 
-**Test.** tests/coordinator/test_continued_horizon.py.
+**Test.** tests/replica/coordinator/test_continued_horizon.py.

@@ -9,6 +9,6 @@ samples.
 
 **Fix.** Those of the pending opening replace them.
 
-**Test.** `test_horizon_uses_the_counts_of_a_pending_opening` in tests/coordinator/test_continued_horizon.py.
+**Test.** `test_horizon_uses_the_counts_of_a_pending_opening` in tests/replica/coordinator/test_continued_horizon.py.
 
 **Cost.** None.

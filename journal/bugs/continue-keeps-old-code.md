@@ -11,7 +11,7 @@ trained the old code, and `accept-build` accepted it. All exited with 0.
 remedies. Comments do not count, and neither does an unreadable file. Importing again was rejected: a client keeps the
 epoch's dataset, so the run would mix both versions. A first attempt changed only the documents.
 
-**Test.** tests/coordinator/test_task_changes.py.
+**Test.** tests/replica/coordinator/test_task_changes.py.
 
 **Cost.** A file that was edited for the next run must be restored before the current one resumes. Only the leader's
 files are compared. The clients [follow its code](accepted-build-skips-client.md).

@@ -9,7 +9,7 @@ that epoch.
 
 **Fix.** The leader repeats the offers whenever the run begins to accept returns.
 
-**Test.** tests/cluster_simulation/test_continued_return.py.
+**Test.** tests/simulations/cluster/test_continued_return.py.
 
 **Cost.** None.
 
@@ -22,4 +22,4 @@ to detect a stored `random_split`, and the two loads exceed the timeout. Its adm
 The first load stays: loading the current epoch first would make three loads of every dataset that draws random numbers.
 
 The same trace showed a second timeout. A restarted inventory round made the client load again, and its answer to the earlier round counted as no progress.
-It now does (tests/coordinator/test_superseded_inventory.py).
+It now does (tests/replica/coordinator/test_superseded_inventory.py).

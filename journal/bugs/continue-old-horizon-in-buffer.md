@@ -8,6 +8,6 @@ Case `continue_old_horizon_in_buffer`, found by an independent test of training.
 
 **Fix.** `trainer/built_values.py` covers buffers and the options of parameter groups too.
 
-**Test.** tests/training/test_builder_state.py.
+**Test.** tests/replica/trainer/test_builder_state.py.
 
 **Cost.** A continuation builds two more instances of the Task instead of one.

@@ -8,6 +8,6 @@ Case `continue_old_horizon_in_group`, found by an independent test of training.
 
 **Fix.** The same.
 
-**Test.** tests/training/test_builder_state.py.
+**Test.** tests/replica/trainer/test_builder_state.py.
 
 **Cost.** None.

@@ -5,4 +5,4 @@
 - **How it showed:** The added steps trained at a rate of 0.
 - **Cause:** The first fix compared only the Task's own attributes.
 - **Fix:** [All restored attributes are compared](continue-old-horizon.md).
-- **Test:** `tests/training/test_parameter_structure.py`.
+- **Test:** `tests/replica/trainer/test_parameter_structure.py`.

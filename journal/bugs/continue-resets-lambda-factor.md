@@ -9,6 +9,6 @@ Case `continue_resets_lambda_factor`, found by an independent test of training.
 **Fix.** Its last step follows the restore, unless its functions change attributes or the Task has added a group.
 Advancing it wholly after the restore was rejected: a function that counts its calls would count them twice.
 
-**Test.** tests/training/test_builder_state.py.
+**Test.** tests/replica/trainer/test_builder_state.py.
 
 **Cost.** None.

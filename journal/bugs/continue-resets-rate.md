@@ -5,4 +5,4 @@
 - **How it showed:** The weights differed by 0.5 from those of a run that began with the longer limit.
 - **Cause:** The rate counted as scheduled even without a scheduler.
 - **Fix:** Without one, the saved rate stays, times any change of `--lr-factor`.
-- **Test:** `tests/training/test_parameter_structure.py`.
+- **Test:** `tests/replica/trainer/test_parameter_structure.py`.

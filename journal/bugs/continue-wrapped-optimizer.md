@@ -5,4 +5,4 @@
 - **How it showed:** `KeyError: 'param_groups'` at every restore.
 - **Cause:** The new rates were written into the saved `state_dict`, whose layout a wrapper chooses.
 - **Fix:** They are written into the optimizer's groups after it has loaded.
-- **Test:** `tests/training/test_unusual_state.py`.
+- **Test:** `tests/model/test_unusual_state.py`.

@@ -7,4 +7,4 @@ advised, departed with all its samples.
 
 **Fix.** An opening commits no probes for a client whose probed inputs exceed the limit.
 
-**Test.** tests/coordinator/test_client_data_reports.py. **Cost.** That client's content is not compared in that epoch.
+**Test.** tests/replica/coordinator/test_client_data_reports.py. **Cost.** That client's content is not compared in that epoch.

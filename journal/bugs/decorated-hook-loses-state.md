@@ -8,6 +8,6 @@ Case `decorated_hook_loses_state`, found by an independent test of training.
 
 **Fix.** A wrapper is searched if the function that it wraps is.
 
-**Test.** tests/training/test_builder_state.py.
+**Test.** tests/replica/trainer/test_builder_state.py.
 
 **Cost.** None.

@@ -13,3 +13,5 @@ resume.
 tests/compatibility/test_stored_schedules.py.
 
 **Cost.** None.
+
+**Later.** 6ab6c519 changed this code, and removed `test_demo_takes_no_windows_from_the_failed_run_that_it_replaces`.

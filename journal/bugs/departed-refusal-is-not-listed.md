@@ -6,4 +6,4 @@
 
 **Fix.** That `Leave` is reported as the client's problem.
 
-**Test.** tests/coordinator/test_departed_refusal.py. It was not reproduced on real processes.
+**Test.** tests/replica/coordinator/test_departed_refusal.py. It was not reproduced on real processes.

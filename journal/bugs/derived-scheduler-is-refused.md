@@ -9,6 +9,6 @@ not restore". So did `self.optimizer.param_groups`. PyTorch's own classes were a
 
 **Fix.** It also exempts the halves' optimizers and schedulers.
 
-**Test.** `test_loss_reads_the_rate_from_an_object_of_its_own_class` in tests/training/test_scheduler_objects.py.
+**Test.** `test_loss_reads_the_rate_from_an_object_of_its_own_class` in tests/replica/trainer/test_scheduler_objects.py.
 
 **Cost.** None.

@@ -9,6 +9,6 @@ return, also with all clients present.
 
 **Fix.** They count in the pool, in the audit too. The run finishes with the loss on record.
 
-**Test.** tests/coordinator/test_discarded_epoch.py.
+**Test.** tests/replica/coordinator/test_discarded_epoch.py.
 
 **Cost.** None.

@@ -10,6 +10,6 @@ successor.
 **Fix.** Every event reaches the `RunLeader` through `Coordinator._call_run_leader`, which retires it as soon as the
 proposed run has changed.
 
-**Test.** `test_queued_pause_reaches_the_successor_of_a_diverged_trial` in tests/coordinator/test_operator_requests.py.
+**Test.** `test_queued_pause_reaches_the_successor_of_a_diverged_trial` in tests/replica/coordinator/test_operator_requests.py.
 
 **Cost.** None.

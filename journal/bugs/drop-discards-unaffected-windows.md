@@ -10,6 +10,6 @@ only the last had a row of that client.
 **Fix.** It starts at the first window whose rows change. The later ones must go too: they would train on another
 server-side state, and give a second sum of the same rows.
 
-**Test.** tests/coordinator/test_partial_discard.py.
+**Test.** tests/replica/coordinator/test_partial_discard.py.
 
 **Cost.** None.

@@ -8,6 +8,6 @@ Case `dropout_mask_mixing_accepted`, found by an independent check of the model 
 
 **Fix.** It gives each `nn.Dropout` one mask for all rows instead, and then the inverse mask.
 
-**Test.** tests/training/test_output_shapes.py.
+**Test.** tests/replica/trainer/test_output_shapes.py.
 
 **Cost.** Two more passes for each failed comparison.

@@ -8,6 +8,6 @@ Case `earlier_task_error_persists`, found by an independent test of the coordina
 
 **Fix.** It names its run, and a loaded Task clears the error.
 
-**Test.** `test_task_error_of_an_earlier_run_is_ignored` in tests/coordinator/test_operator_requests.py.
+**Test.** `test_task_error_of_an_earlier_run_is_ignored` in tests/replica/coordinator/test_operator_requests.py.
 
 **Cost.** None.

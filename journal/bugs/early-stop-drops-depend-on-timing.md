@@ -11,7 +11,7 @@ reports arrived before its result.
 **Fix.** Such a report is held until the result, and its request is then repeated. After `gpsl run stop`, the last step
 itself depends on timing, and so does the count.
 
-**Test.** tests/cluster_simulation/test_stopped_drops.py.
+**Test.** tests/simulations/cluster/test_stopped_drops.py.
 
 **Cost.** One more request for such a window.
 

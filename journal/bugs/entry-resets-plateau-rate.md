@@ -9,6 +9,6 @@ Case `entry_resets_plateau_rate`, found by an independent check of [the longer h
 **Fix.** If the schedulers reach the same state and values under both horizons, the saved ones stay.
 A scheduler that does use the horizon gets [the Task's changes again](longer-horizon-resets-lowered-rate.md).
 
-**Test.** `tests/training/test_longer_horizon.py`.
+**Test.** `tests/replica/trainer/test_longer_horizon.py`.
 
 **Cost.** An entry advances the schedulers twice more.

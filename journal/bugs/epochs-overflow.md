@@ -8,6 +8,6 @@ Case `epochs_overflow`, found by an independent test of the coordinator.
 
 **Fix.** A run has at most 2**53 steps. A new run beyond that pauses with the cause, and a continuation is refused.
 
-**Test.** `test_continuation_with_too_many_steps_is_refused` in tests/coordinator/test_operator_requests.py.
+**Test.** `test_continuation_with_too_many_steps_is_refused` in tests/replica/coordinator/test_operator_requests.py.
 
 **Cost.** None.

@@ -11,3 +11,5 @@ The client reported moved samples, and the drop guard held the run.
 (`test_sample_cannot_move_between_independently_numbered_datasets`), which is worse. Renaming the new file ends the refusal.
 
 **Test.** `test_validation_can_reuse_the_id_of_a_removed_training_sample` (`xfail`). **Cost.** None.
+
+**Later.** A redesign [removed or replaced](../decisions/removed-split-tests.md) tests that this entry names.

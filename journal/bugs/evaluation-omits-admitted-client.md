@@ -4,4 +4,4 @@ Case: `evaluation_omits_admitted_client`. Found by an independent test of [admis
 
 An evaluation for early stopping fixed its clients from the epoch's allocations, so one that entered meanwhile was
 neither covered nor listed as missing. It now tracks every departed client, and awaits those that return. That costs
-nothing. tests/coordinator/test_admitted_evaluation.py shows it.
+nothing. tests/replica/coordinator/test_admitted_evaluation.py shows it.

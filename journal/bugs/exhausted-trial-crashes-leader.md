@@ -8,6 +8,6 @@ Case `exhausted_trial_crashes_leader`, found by an independent test of the coord
 
 **Fix.** The same.
 
-**Test.** `test_trial_without_samples_is_abandoned_once` in tests/coordinator/test_operator_requests.py.
+**Test.** `test_trial_without_samples_is_abandoned_once` in tests/replica/coordinator/test_operator_requests.py.
 
 **Cost.** None.

@@ -11,4 +11,4 @@ Earlier ledgers have no dates. Waiting for a connection would have left exactly 
 within the duration of `gpsl init`. A later one gets its registration's time plus 730 days, which is late by the delay of an `--issue-only`, and early after
 a reissue, until it connects.
 
-**Tests.** tests/cli/test_certificate_expiry.py and tests/coordinator/test_certificates.py.
+**Tests.** tests/cli/test_certificate_expiry.py and tests/replica/coordinator/test_certificates.py.

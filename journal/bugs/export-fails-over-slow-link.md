@@ -9,6 +9,6 @@ then.
 
 **Fix.** One request, `ReadLastState`, makes the leader choose and send the state. The retry loop is deleted.
 
-**Test.** tests/coordinator/test_storage_reads.py and tests/cli/test_commands.py.
+**Test.** tests/replica/coordinator/test_storage_reads.py and tests/cli/test_commands.py.
 
 **Cost.** Protocol version 4.

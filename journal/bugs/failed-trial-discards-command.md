@@ -8,6 +8,6 @@ Case `failed_trial_discards_command`, found by an independent test of the coordi
 
 **Fix.** The coordinator remembers queued requests, and handles them again whenever it discards a `RunLeader`.
 
-**Test.** `test_queued_pause_reaches_the_successor_of_a_diverged_trial` in tests/coordinator/test_operator_requests.py.
+**Test.** `test_queued_pause_reaches_the_successor_of_a_diverged_trial` in tests/replica/coordinator/test_operator_requests.py.
 
 **Cost.** None.

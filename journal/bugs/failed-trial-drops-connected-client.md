@@ -24,4 +24,4 @@ presence only in the leader's memory, each failover near an epoch's end still co
 After a continuation or the off hours it waits up to `departure_timeout_s`. `gpsl clients drop` avoids both.
 
 **Tests.** `test_new_leader_awaits_a_departed_client_that_is_back` and `test_client_that_has_left_delays_no_epoch` in
-tests/cluster_simulation/test_epoch_membership.py.
+tests/simulations/cluster/test_epoch_membership.py.

@@ -8,6 +8,6 @@ Case `failover_omits_drop_from_event_log`, found by an independent test of the o
 
 **Fix.** Every replica logs each event that it applies, with the entry's index.
 
-**Test.** `test_follower_logs_events` in tests/coordinator/test_operator_requests.py.
+**Test.** `test_follower_logs_events` in tests/replica/coordinator/test_operator_requests.py.
 
 **Cost.** A merged log has each event once for each replica, and again after a replay. The index identifies the copies.

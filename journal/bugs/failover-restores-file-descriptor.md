@@ -5,5 +5,5 @@
 - **How it showed:** `Bad file descriptor` after every restore.
 - **Cause:** A descriptor is an integer, and integers are restored.
 - **Fix:** During the check before the first step, `os.open` returns a marked integer. An attribute that holds one is refused by name.
-- **Test:** `tests/training/test_unusual_state.py`.
+- **Test:** `tests/model/test_unusual_state.py`.
 - **Limit:** the result of `fileno()`, and a descriptor that is opened after step 4, [were not detected at first](failover-copies-fileno.md).

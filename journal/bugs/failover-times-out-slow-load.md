@@ -8,6 +8,6 @@ Case `failover_times_out_slow_load`, found by an independent test of failovers.
 
 **Fix.** Load reports [need no session](slow-loads-without-session.md).
 
-**Test.** `test_loads_have_separate_timeouts_after_an_event_ends_the_session` in tests/cluster_simulation/test_slow_loads.py.
+**Test.** `test_loads_have_separate_timeouts_after_an_event_ends_the_session` in tests/simulations/cluster/test_slow_loads.py.
 
 **Cost.** None beyond that fix's. The client still loads twice.

@@ -9,6 +9,6 @@ A hung load sends no report, and that client departed within 24 s.
 
 **Fix.** `RecordTimers` carries the excluded load time. A load that reduces only an inherited wait counts too.
 
-**Test.** `test_failovers_do_not_renew_the_limit_of_the_excluded_load_time` in tests/coordinator/test_timeouts.py.
+**Test.** `test_failovers_do_not_renew_the_limit_of_the_excluded_load_time` in tests/replica/coordinator/test_timeouts.py.
 
 **Cost.** One more field in ledger format 5. A healthy client departs if no term outlasts its load for 6 timeouts.

@@ -9,6 +9,6 @@ Case `flattened_time_major_loss`, found by an independent check of validation.
 **Fix.** A pass on copies of the first sample shows whether its rows are strided. If so, the batches are joined for each time
 step. [Random outputs](random-flattened-output-loss.md) needed another comparison.
 
-**Test.** tests/training/test_output_shapes.py.
+**Test.** tests/replica/trainer/test_output_shapes.py.
 
 **Cost.** One pass of 2 samples in each evaluation of a flattened output.

@@ -10,6 +10,6 @@ and no command reached its own cluster again.
 **Fix.** It passes on only a set that agrees with its bundle about its own address. Waiting for the recovery instead
 failed: the foreign log named this replica as its only voter, so it recovered alone.
 
-**Test.** `test_replicas_of_another_cluster_are_not_reported` in tests/coordinator/test_operator_requests.py.
+**Test.** `test_replicas_of_another_cluster_are_not_reported` in tests/replica/coordinator/test_operator_requests.py.
 
 **Cost.** None.

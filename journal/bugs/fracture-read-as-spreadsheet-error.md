@@ -8,4 +8,4 @@ Found by an independent check of the labels reader. 0.3.0 does not have it.
 
 **Fix.** It matches that value alone.
 
-**Test.** `test_fracture_or_code_is_another_finding`. **Cost.** Translations of `#GETTING_DATA` count as findings.
+**Test.** `test_declared_name_is_another_finding`. **Cost.** Translations of `#GETTING_DATA` count as findings.

@@ -10,4 +10,4 @@ longer listed".
 **Fix.** Within an epoch, the guard uses the holdings with which that epoch began. It costs nothing.
 
 **Test.** `test_samples_that_enter_the_next_epoch_are_no_loss_of_the_current_one` in
-tests/coordinator/test_drop_guard.py.
+tests/replica/coordinator/test_drop_guard.py.

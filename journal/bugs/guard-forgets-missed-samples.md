@@ -11,4 +11,4 @@ Case `guard_forgets_missed_samples`, from a lead of the history check.
 **Failed attempt.** Adding them to an absent client's full holdings held two consecutive outages that lost only 4.35%. The guard now takes the larger of
 its former count and the true loss.
 
-**Test.** tests/coordinator/test_drop_guard.py. **Cost.** A field in the snapshot.
+**Test.** tests/replica/coordinator/test_drop_guard.py. **Cost.** A field in the snapshot.

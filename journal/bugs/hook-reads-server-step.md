@@ -15,6 +15,6 @@ Dict entries, class attributes, changes in place and variables that the hook ass
 dict entries was tried and dropped: a logging helper that both halves call assigns the same computed keys, and an undo
 would lose one half's increments.
 
-**Test.** tests/training/test_hook_values.py.
+**Test.** tests/replica/trainer/test_hook_values.py.
 
 **Cost.** Two scans of those variables in each step, only with such hooks at a depth above 1.

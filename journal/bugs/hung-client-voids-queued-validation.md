@@ -8,6 +8,6 @@ Case `hung_client_voids_queued_validation`, found by an independent check of the
 
 **Fix.** Only the clients with a request time out.
 
-**Test.** `test_requests_with_large_weights_wait_for_earlier_ones` in tests/coordinator/test_evaluation.py.
+**Test.** `test_requests_with_large_weights_wait_for_earlier_ones` in tests/replica/coordinator/test_evaluation.py.
 
 **Cost.** None.

@@ -12,3 +12,5 @@ A first version used the largest magnitude, so a column of 250,000 hid the erasu
 **Test.** `test_in_place_normalization_that_changes_only_the_rounding_is_accepted`. **Cost.** Two more loads of one sample for each dataset.
 
 **Open.** As in 0.3.0, a row whose last bits differ between the two passes is refused. A tolerance there was rejected: a repeated forward pass must give the same activations.
+
+**Later.** A redesign [removed or replaced](../decisions/removed-split-tests.md) tests that this entry names.

@@ -5,4 +5,4 @@
 - **How it showed:** Every exported `running_var` was infinite.
 - **Cause:** Buffers were checked only for NaN, because a mask is infinite.
 - **Fix:** A buffer that began without positive infinities must not get any. Masks are negative, and a running minimum begins infinite or empty.
-- **Test:** `tests/training/test_unusual_state.py`.
+- **Test:** `tests/model/test_unusual_state.py`.

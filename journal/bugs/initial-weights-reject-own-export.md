@@ -8,6 +8,6 @@ Case `initial_weights_reject_own_export`, found by an independent test of the op
 
 **Fix.** Both forms are tried.
 
-**Test.** tests/training/test_weight_file_keys.py.
+**Test.** tests/model/test_weight_file_keys.py.
 
 **Cost.** None.

@@ -8,5 +8,5 @@ from 1.0 to 0.065.
 **Fix.** Each reply states its layout, which the gateway compares with the run's. The client compares every chunk with the
 layout that it states.
 
-**Test.** tests/coordinator/test_client_data_reports.py and tests/client/test_sample_defects.py. **Cost.** About 40 bytes for
+**Test.** tests/replica/coordinator/test_client_data_reports.py and tests/client/test_sample_defects.py. **Cost.** About 40 bytes for
 each reply.

@@ -9,7 +9,7 @@ Case `late_entry_skips_client_half_after_trial`, a lead from a review of [an ear
 
 **Fix.** It does so after a passed trial too, and the audit replays that. An open trial keeps its plan.
 
-**Test.** `test_entering_client_discards_*` in tests/coordinator/test_continued_horizon.py. The simulation's reference model has the rule too;
-without it, seed 81 of tests/cluster_simulation/test_abandonment.py expects the discarded windows.
+**Test.** `test_entering_client_discards_*` in tests/replica/coordinator/test_continued_horizon.py. The simulation's reference model has the rule too;
+without it, seed 81 of tests/simulations/cluster/test_abandonment.py expects the discarded windows.
 
 **Cost.** The added steps begin with the ordinary schedule, which is slower.

@@ -8,6 +8,6 @@ Case `late_inner_scheduler_blocks_restore`, found by an independent check of the
 
 **Fix.** That step is refused before it commits. See [the shared fix](scheduler-deque-is-not-restored.md).
 
-**Test.** tests/training/test_scheduler_objects.py.
+**Test.** tests/replica/trainer/test_scheduler_objects.py.
 
 **Cost.** Such a scheduler must create the other in its constructor.

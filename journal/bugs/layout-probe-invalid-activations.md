@@ -9,6 +9,6 @@ Case `layout_probe_invalid_activations`, found by an independent check of [rando
 **Fix.** Shapes come from the first pass alone. The second uses another real row, and only for flattened outputs.
 Until two rows differ, two copies of one row decide the layout, and those batches are revised afterwards.
 
-**Test.** `test_layout_is_found_with_real_activations_only` in tests/training/test_output_shapes.py.
+**Test.** `test_layout_is_found_with_real_activations_only` in tests/replica/trainer/test_output_shapes.py.
 
 **Cost.** None.

@@ -26,3 +26,5 @@
 | A `ConcatDataset` adds one order probe for each part | Fixed: 64 parts at most |
 | 329 variants of labels files, clinic lists and workloads | No misread, and each refusal names its cause. The header `upload_mbit_per_s` was refused, and now works. |
 | 188 variants of class columns, a findings column and a clinic list, after the check for stray quotes | No misread, and each refusal names its line or column. |
+
+**Later.** A redesign [removed or replaced](../decisions/removed-split-tests.md) tests that this entry names.

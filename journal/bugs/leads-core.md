@@ -13,7 +13,7 @@
 | `--leave` after a timeout | [Fixed](leave-after-timeout-is-unrecorded.md) |
 | The audit's draw of substitutes | [Bounded](substitute-draw-spins.md). With half of 30 million samples leaving 460 planned windows, the audit of a generated ledger passes in 256 CPU seconds. |
 | The drop guard forgets a returned client's missed samples | Reproduced, and [fixed](guard-forgets-missed-samples.md) |
-| An unseeded generator in `__getitem__` holds a failover's sealed windows | Not reproduced: a client refuses such a dataset when it loads it (tests/training/test_task_state.py). By reading, a generator that affects none of the probed loads would hold a window whose input it changes, as any changed input must. |
+| An unseeded generator in `__getitem__` holds a failover's sealed windows | Not reproduced: a client refuses such a dataset when it loads it (tests/replica/trainer/test_task_state.py). By reading, a generator that affects none of the probed loads would hold a window whose input it changes, as any changed input must. |
 | Two sums after a client's disk loss | [Fixed](../decisions/failover-and-departure-skip-client-update.md); the simulation has no exemption |
 | The leader's memory | Two violations were fixed: [1](frozen-weights-exceed-leader-memory.md), [2](validation-exceeds-leader-memory.md). The X-ray run was not repeated, and pacing has not run on a physical network. |
 | A stopped run's dropped count depends on timing | Reproduced, and [fixed](early-stop-drops-depend-on-timing.md) for early stopping |

@@ -4,7 +4,7 @@
 | --- | --- |
 | A value that a client-side scheduler shares changes after step 4 | [Refused](scheduler-reads-server-state.md) |
 | The same with a client-side optimizer's hook | [Fixed for assigned attributes and globals](hook-reads-server-step.md) |
-| An object read under another name, a flag read only in evaluation, an extension's statics, after step 4 | The first two are reproduced in one process (tests/training/test_unwatched_state.py), and are a known issue. No fix was attempted: observing unnamed objects would refuse log writers, and an extra pass in evaluation mode would advance the model's counters. An extension's statics have no value to compare. |
+| An object read under another name, a flag read only in evaluation, an extension's statics, after step 4 | The first two are reproduced in one process (tests/model/test_unwatched_state.py), and are a known issue. No fix was attempted: observing unnamed objects would refuse log writers, and an extra pass in evaluation mode would advance the model's counters. An extension's statics have no value to compare. |
 | A penalty that begins after step 4 | [Refused](late-penalty-dropped.md) |
 | An upgrade between 0.2.0's verdict and its restart | [Fixed](upgrade-interrupts-restart.md) |
 | The plain loop fails twice | [Refused](failed-check-is-skipped.md) |
@@ -36,7 +36,7 @@
 | A view that a step creates | Reproduced across a failover, with a view from step 7. Open. |
 
 The last six leads came from reading the code, and were reproduced in one process. No fix was attempted. Each is a known
-issue, with an `xfail` test and a passing control in tests/training/test_known_issues.py.
+issue, with an `xfail` test and a passing control in tests/planning/test_known_issues.py.
 
-A client-side scheduler whose method reads a dict through the Task still depends on timing: a bias differs by 0.028. Its `xfail` test is in tests/training/test_hook_values.py.
+A client-side scheduler whose method reads a dict through the Task still depends on timing: a bias differs by 0.028. Its `xfail` test is in tests/replica/trainer/test_hook_values.py.
 The transformer's loss at 8 × 2 has no test. It is deterministic (82.48% against 80.58% for seed 1, twice), but takes over two minutes on one core and needs Fashion-MNIST.

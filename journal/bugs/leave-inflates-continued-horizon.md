@@ -8,4 +8,4 @@ Case `leave_inflates_continued_horizon`, found by an independent check of the fi
 
 **Fix.** The estimate omits the leaving and the revoked clients.
 
-**Test.** tests/coordinator/test_continued_horizon.py. **Cost.** None.
+**Test.** tests/replica/coordinator/test_continued_horizon.py. **Cost.** None.

@@ -12,7 +12,7 @@ their samples, which is right for any layout. A model whose samples all have equ
 
 **Rejected.** Reading all rows of the same two samples. A change of only the last position, or of the middle one, fits both layouts.
 
-**Test.** `test_flattened_metrics_are_right_if_samples_differ_at_few_positions` in tests/training/test_output_shapes.py. It replaces a
+**Test.** `test_flattened_metrics_are_right_if_samples_differ_at_few_positions` in tests/replica/trainer/test_output_shapes.py. It replaces a
 test of the deleted function, whose input fitted both layouts. On real processes, such a GRU has a loss of 0.002, and had 6.4 in 0.3.0.
 
 **Cost.** Four more passes of a batch in each evaluation of a flattened output. While the layout is undecided, as for a collapsed model, that

@@ -8,6 +8,6 @@ Case `library_constant_refuses_second_run`, found by an independent check of the
 
 **Fix.** It refuses only a trained parameter.
 
-**Test.** tests/training/test_task_code.py.
+**Test.** tests/model/test_task_code.py.
 
 **Cost.** None.

@@ -17,7 +17,7 @@ makes `max(rate, minimum)` multiply the undecayed rate.
 
 A state of 0.3.0 has no such list, and only that ratio could replace it. Its reductions remain a known issue.
 
-**Test.** tests/training/test_longer_horizon.py.
+**Test.** tests/replica/trainer/test_longer_horizon.py.
 
 **Cost.** Each scheduled step reads the rates twice. A state has up to 64 changes for each rate, and merges further
 ones. An assigned constant is repeated as the factor that it had under the old horizon.

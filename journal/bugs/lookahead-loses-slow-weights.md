@@ -8,6 +8,6 @@ Case `lookahead_loses_slow_weights`, found by an independent test of training.
 
 **Fix.** The entries of `optimizer.state` that an overridden `state_dict` omits are saved by parameter name.
 
-**Test.** tests/training/test_builder_state.py.
+**Test.** tests/replica/trainer/test_builder_state.py.
 
 **Cost.** A `state_dict` that returns copies has its tensors saved twice.

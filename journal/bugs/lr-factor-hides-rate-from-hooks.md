@@ -11,6 +11,6 @@ any other code changes a rate, its step is refused. Refusing every change was re
 the loss works in 0.3.0. A setter that also reads a rate through a computed key still gets the unscaled one, and so
 does [its `get_last_lr()`](lr-factor-last-rate.md).
 
-**Test.** tests/training/test_rate_factor.py.
+**Test.** tests/replica/trainer/test_rate_factor.py.
 
 **Cost.** Code that both sets a rate and uses it cannot run under `--lr-factor`.

@@ -23,7 +23,7 @@ Three designs without a search of the bytecode were rejected on paper:
 The values before and after an assignment cannot show whether it used the old one. So code that assigns a rate and
 uses `get_last_lr()` or a computed key remains a known issue.
 
-**Test.** tests/training/test_rate_factor.py and test_known_issues.py.
+**Test.** tests/replica/trainer/test_rate_factor.py and test_known_issues.py.
 
 **Cost.** Code that calls `get_last_lr()` and sets a rate only with `update` or a computed key is refused under a factor. So is code that
 assigns `group["lr"]` and reads it on another line, which is a known issue.

@@ -8,7 +8,7 @@ Case `lr_factor_misses_updated_rate`, found by an independent check of the train
 
 **Fix.** That rule is removed, because the bytecode does not show every assignment.
 
-**Test.** `UpdatedRateTask` in tests/training/test_rate_factor.py.
+**Test.** `UpdatedRateTask` in tests/replica/trainer/test_rate_factor.py.
 
 **Cost.** Code that uses `*=` and reads `group["lr"]` on another line is refused under a factor again. With a computed
 key it gets the unscaled rate, which is a known issue.

@@ -10,6 +10,6 @@ group's.
 **Fix.** A key of an attribute, a global or a closure variable counts only if that may be a group. That of a local
 variable still counts.
 
-**Test.** tests/training/test_rate_factor.py.
+**Test.** tests/replica/trainer/test_rate_factor.py.
 
 **Cost.** None.

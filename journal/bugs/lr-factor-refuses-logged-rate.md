@@ -10,6 +10,6 @@ one piece of code.
 **Fix.** The scheduler's `step` sees unscaled rates, and the rest of the loss scaled ones. Code that assigns a rate
 itself and also logs it is still refused.
 
-**Test.** tests/training/test_rate_factor.py.
+**Test.** tests/replica/trainer/test_rate_factor.py.
 
 **Cost.** That `step` is wrapped during each pass.

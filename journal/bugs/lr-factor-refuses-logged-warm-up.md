@@ -8,6 +8,6 @@ Case `lr_factor_refuses_logged_warm_up`, found by an independent check of the tr
 
 **Fix.** It no longer counts in code that assigns `group["lr"]`.
 
-**Test.** `LoggedWarmUpTask` in tests/training/test_rate_factor.py.
+**Test.** `LoggedWarmUpTask` in tests/replica/trainer/test_rate_factor.py.
 
 **Cost.** In such code, `get_last_lr()` returns the unscaled rate, which is a known issue.

@@ -8,6 +8,6 @@ Case `lr_factor_wrapper_enters_scheduler_state`, found by an independent check o
 
 **Fix.** It replaces the method of the scheduler's class instead.
 
-**Test.** `test_loss_can_save_its_scheduler` in tests/training/test_rate_factor.py.
+**Test.** `test_loss_can_save_its_scheduler` in tests/replica/trainer/test_rate_factor.py.
 
 **Cost.** None.

@@ -14,3 +14,5 @@ selected one, the evaluation failed above `max_in_flight_bytes`, which that fix 
 **Open.** Constant masked rows never decide it, so their memory has no limit: 1,158 MiB instead of 579 for 150,000 samples. Random masked rows, and integer
 outputs of a generator with a fixed seed, need one pass and fail above the limit. 0.3.0 concatenated all three. Exempting them would make the metrics
 of a random packed output silently wrong. Test: `test_random_or_constant_masked_rows_need_no_stored_activations`.
+
+**Later.** 9465afaf changed this code, and removed `test_random_or_constant_masked_rows_need_no_stored_activations`.

@@ -11,6 +11,6 @@ after the commit.
 own pauses the run. The field's range now holds every derived seed, so a ledger with such an entry opens.
 
 **Test.** `test_command_that_the_ledger_cannot_store_is_refused` and
-`test_largest_seed_starts_a_run_from_initial_weights` in tests/coordinator/test_operator_requests.py.
+`test_largest_seed_starts_a_run_from_initial_weights` in tests/replica/coordinator/test_operator_requests.py.
 
 **Cost.** The leader decodes each entry twice.

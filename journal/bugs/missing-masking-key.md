@@ -8,4 +8,4 @@ waited unbuilt in the connection's backlog. The first guess, a request that the 
 
 **Fix.** The waiting messages are built before a paced one is queued.
 
-**Test.** tests/coordinator/test_client_data_reports.py. **Cost.** Those messages are copied from the arena earlier.
+**Test.** tests/replica/coordinator/test_client_data_reports.py. **Cost.** Those messages are copied from the arena earlier.

@@ -9,5 +9,5 @@ differently, and was refused.
 words. Other generators get the run's seed. A seed from the clock counts as explicit. Rejected: patching `random.Random` during
 the import, and a second import in a child process.
 
-**Test.** tests/training/test_seed_recovery.py. **Cost.** 0.9 s for an unseeded generator that drew during the import. A seeded
+**Test.** tests/model/test_seed_recovery.py. **Cost.** 0.9 s for an unseeded generator that drew during the import. A seeded
 one that drew over 10 million words there gets the run's seed too.

@@ -9,6 +9,6 @@ Case `module_level_model`, found by an independent test of Tasks.
 **Fix.** If a new model shares a tensor with the previous one, the trainer imports the Task again. If it still does, the
 Task is refused.
 
-**Test.** tests/training/test_task_code.py.
+**Test.** tests/model/test_task_code.py.
 
 **Cost.** None.

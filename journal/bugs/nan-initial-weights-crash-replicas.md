@@ -9,6 +9,6 @@ Case `nan_initial_weights_crash_replicas`, found by an independent test of the c
 **Fix.** Only a failure within an attempt fails a trial. The run pauses with the error.
 
 **Test.** `test_initial_state_that_is_not_finite_pauses_a_run_with_a_trial` in
-tests/coordinator/test_operator_requests.py.
+tests/replica/coordinator/test_operator_requests.py.
 
 **Cost.** None.

@@ -9,6 +9,6 @@ Case `omitted_scheduler_attribute_resets`, found by an independent reading of th
 **Fix.** It watches the omitted attributes that the steps read, or all of them if the steps call a method other than `get_last_lr`.
 The run pauses when one changes.
 
-**Test.** tests/training/test_scheduler_objects.py.
+**Test.** tests/replica/trainer/test_scheduler_objects.py.
 
 **Cost.** An attribute that `state_dict` saves under another key counts as omitted, so reading it is refused.

@@ -9,6 +9,6 @@ Case `one_label_voids_evaluation`, found by an independent test of validation.
 **Fix.** If they raise, a bisection finds the clients whose rows cause it, and the result lists them as missing. With
 early stopping the run pauses, because the result would be partial.
 
-**Test.** tests/training/test_evaluator.py.
+**Test.** tests/replica/trainer/test_evaluator.py.
 
 **Cost.** None.

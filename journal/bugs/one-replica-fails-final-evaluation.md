@@ -13,6 +13,6 @@ if none takes over within 10 s. The evaluation is also due if the run has an ear
 The ledger does not say whether a run without either had validation. A leader whose Task has none then records nothing,
 and a later leader with the recorded code still evaluates the run.
 
-**Test.** `test_leader_with_other_code_waits_for_a_handover_before_the_final_evaluation_fails` in tests/coordinator/test_task_changes.py.
+**Test.** `test_leader_with_other_code_waits_for_a_handover_before_the_final_evaluation_fails` in tests/replica/coordinator/test_task_changes.py.
 
 **Cost.** If every replica has other code, the next run starts up to 10 s later.

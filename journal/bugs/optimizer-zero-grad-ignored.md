@@ -9,6 +9,6 @@ Case `optimizer_zero_grad_ignored`, found by an independent test of training.
 **Fix.** It calls an overridden `zero_grad` after each step, and refuses the Task if a gradient remains. Supporting it
 would put the gradients into every state.
 
-**Test.** tests/training/test_builder_state.py.
+**Test.** tests/replica/trainer/test_builder_state.py.
 
 **Cost.** None.

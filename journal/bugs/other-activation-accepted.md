@@ -8,6 +8,6 @@ Case `other_activation_accepted`, found by an independent check of the fixes.
 
 **Fix.** It compares their names.
 
-**Test.** tests/training/test_task_code.py.
+**Test.** tests/model/test_task_code.py.
 
 **Cost.** None.

@@ -10,6 +10,6 @@ Case `other_client_model_accepted`, found by an independent test of Tasks.
 methods. The ledger keeps the old fingerprint, so stored runs continue. The whole source was rejected here: clinics may
 adapt how they load their data.
 
-**Test.** tests/training/test_task_code.py.
+**Test.** tests/model/test_task_code.py.
 
 **Cost.** Protocol version 4. A function or a global constant that `forward` only refers to is not compared.

@@ -26,3 +26,5 @@ contains the word is a warning. The six other cells are unknown. Synonyms and ot
 **Test.** tests/data/test_labels.py. `test_synonym_of_a_class_or_of_unknown_is_not_negative` is an expected failure.
 
 **Cost.** A distinct finding that is spelled almost like a class's last word must be renamed.
+
+**Later.** 2f68eabd changed this code, and removed `test_synonym_of_a_class_or_of_unknown_is_not_negative`.

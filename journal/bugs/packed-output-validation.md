@@ -20,7 +20,7 @@ Permutations cannot show this order, because packing sorts the samples.
 **The same elsewhere.** The Task's check repeats a batch for a metric that raises, and assumed that the outputs grow linearly: a pairwise output
 took 16 MiB under a limit of 64 KiB. It now counts pairs, and the activations of a single pass.
 
-**Test.** In tests/training/test_output_shapes.py, from `test_metrics_are_right_if_the_row_count_varies_between_samples` to
+**Test.** In tests/replica/trainer/test_output_shapes.py, from `test_metrics_are_right_if_the_row_count_varies_between_samples` to
 `test_metric_check_limits_the_bytes_of_a_pairwise_output`.
 
 **Cost.** Three more passes in an evaluation of such an output, one of them on two batches, and one more for an output without rows.

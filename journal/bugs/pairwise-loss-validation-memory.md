@@ -17,6 +17,6 @@ first reply) and `dice_loss_taken_for_pairwise` (an image of 2B × 3B pixels). T
 grouped too. But that changes a loss that is exact today whenever it fits in memory: in a prototype, a contrastive loss on two views of 4,200 samples
 fell from 7.58 to 6.89. Grouping only after a failed allocation would make the value depend on the host.
 
-**Test.** tests/training/test_output_shapes.py.
+**Test.** tests/replica/trainer/test_output_shapes.py.
 
 **Cost.** Above 4,096 rows, a contrastive loss has the scale of one group. Other losses [stay pooled](grouped-loss-biases-rmse.md).

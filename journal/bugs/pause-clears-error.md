@@ -9,6 +9,6 @@ without end.
 
 **Fix.** The entry repeats the error, unless it lets the run train again.
 
-**Test.** `test_only_a_resumption_clears_the_error` in tests/coordinator/test_operator_requests.py.
+**Test.** `test_only_a_resumption_clears_the_error` in tests/replica/coordinator/test_operator_requests.py.
 
 **Cost.** None.

@@ -8,6 +8,6 @@ Case `pause_keeps_validation_timeout`, found by an independent test of validatio
 
 **Fix.** They restart for as long as the run is paused.
 
-**Test.** `test_pause_suspends_the_timeout_of_a_burst` in tests/coordinator/test_evaluation.py.
+**Test.** `test_pause_suspends_the_timeout_of_a_burst` in tests/replica/coordinator/test_evaluation.py.
 
 **Cost.** A paused run's evaluation waits for a client that is down.

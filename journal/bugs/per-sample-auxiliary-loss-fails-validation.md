@@ -8,6 +8,6 @@ Case `per_sample_auxiliary_loss_fails_validation`, found by an independent check
 
 **Fix.** With an auxiliary loss, it runs on all rows only if a batch has no loss.
 
-**Test.** tests/training/test_evaluator.py.
+**Test.** tests/replica/trainer/test_evaluator.py.
 
 **Cost.** None.

@@ -8,6 +8,6 @@ Case `pipelined_rate_log_refused`, found by an independent check of the trainer.
 
 **Fix.** It compares values. A variable to which the halves assign different values is still refused.
 
-**Test.** tests/training/test_hook_values.py.
+**Test.** tests/replica/trainer/test_hook_values.py.
 
 **Cost.** None.

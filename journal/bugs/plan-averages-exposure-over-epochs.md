@@ -9,4 +9,4 @@ Case `plan_averages_exposure_over_epochs`. Found by an independent test of the o
 **Fix.** `count_equations` adds them window by window. Only an epoch that the run does not reach is extrapolated from
 the mean. It has no cost.
 
-**Test.** `test_short_first_windows_determine_the_inputs_in_the_first_epoch` in `tests/tuning/test_exposure.py`.
+**Test.** `test_short_first_windows_determine_the_inputs_in_the_first_epoch` in `tests/planning/test_exposure.py`.

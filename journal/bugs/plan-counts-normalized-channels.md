@@ -10,5 +10,5 @@ input value, and too late an epoch.
 **Fix.** The count uses the rank of the centred channels, with the channels first or last. An image whose channels are
 nonlinear functions of one another still counts each of them.
 
-**Test.** `tests/tuning/test_input_values.py`. Its colour image was an `arange`, whose channels differ only by offsets,
+**Test.** `tests/planning/test_input_values.py`. Its colour image was an `arange`, whose channels differ only by offsets,
 and is now random.

@@ -10,6 +10,6 @@ Case `plan_extrapolates_one_outage`, found by an independent test of the operato
 the whole run, with the same timeouts. The three seeds give 30.7, 23.6 and 32.0 hours. Without computation costs, they are within 9% of
 a simulation of all windows, and three runs of 900 clients are within 4%.
 
-**Test.** `test_scaled_series_waits_for_the_outages_of_the_full_one` in tests/tuning/test_timing.py.
+**Test.** `test_scaled_series_waits_for_the_outages_of_the_full_one` in tests/planning/test_timing.py.
 
 **Cost.** In a shortened run, the model omits the windows that train again after such an outage.

@@ -12,4 +12,4 @@ differ, every epoch counts. That covers dropout too. It costs up to 9 forward pa
 that only shuffles counts as varying, which keeps the count an upper bound. An augmentation with a probability below
 about 2% can go unnoticed.
 
-**Test.** `test_exposure_of_frozen_layers_follows_the_variation_of_readable_samples` in `tests/tuning/test_plan.py`.
+**Test.** `test_exposure_of_frozen_layers_follows_the_variation_of_readable_samples` in `tests/planning/test_plan.py`.

@@ -9,4 +9,4 @@ Case `plan_omits_sequential_hooks`. Found by an independent test of the operator
 **Fix.** A cut calls the halves themselves. Inside a half, it calls a shallow copy that keeps the pre-hooks and runs
 only the first layers. It has no cost.
 
-**Test.** `test_cuts_include_the_hooks_of_sequential_halves` in `tests/tuning/test_plan.py`.
+**Test.** `test_cuts_include_the_hooks_of_sequential_halves` in `tests/planning/test_plan.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** The median of 16 samples decides. The minimum would let one blank image triple the figure for colour data. It costs 15 more loads.
 
-**Test.** `test_one_colour_image_does_not_lower_the_exposure_of_grey_images` in `tests/tuning/test_input_values.py`.
+**Test.** `test_one_colour_image_does_not_lower_the_exposure_of_grey_images` in `tests/planning/test_input_values.py`.

@@ -9,6 +9,6 @@ Case `plateau_scheduler_loses_state`, found by an independent test of training.
 **Fix.** The attributes of any scheduler but the halves' own are saved. An additional optimizer from `build_optimizer`
 is guarded like one from the constructor.
 
-**Test.** tests/training/test_builder_state.py.
+**Test.** tests/replica/trainer/test_builder_state.py.
 
 **Cost.** None.

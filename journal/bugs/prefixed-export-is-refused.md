@@ -8,6 +8,6 @@ Case `prefixed_export_is_refused`, found by an independent test of the operator'
 
 **Fix.** The loader replaces each copy by the trained tensor.
 
-**Test.** tests/training/test_weight_file_keys.py.
+**Test.** tests/model/test_weight_file_keys.py.
 
 **Cost.** None.

@@ -8,6 +8,6 @@ Case `random_flattened_output_loss`, found by an independent check of [flattened
 
 **Fix.** Both passes have the same size, random numbers and first sample. The rows that stay equal are that sample's.
 
-**Test.** The `noisy flat time-major` recipe in tests/training/test_output_shapes.py.
+**Test.** The `noisy flat time-major` recipe in tests/replica/trainer/test_output_shapes.py.
 
 **Cost.** One more pass in an evaluation of a model with such outputs.

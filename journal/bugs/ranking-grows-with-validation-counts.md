@@ -8,4 +8,4 @@
 evaluations. A former best result still keeps its record, like its checkpoint. A fixed bound was rejected, because a forgotten set
 of samples can recur.
 
-**Test.** tests/coordinator/test_ranking.py. **Cost.** One field in snapshot 6.
+**Test.** tests/ledger/test_ranking.py. **Cost.** One field in snapshot 6.

@@ -11,6 +11,6 @@ Case `rare_class_metric_refused`, found by an independent test of Tasks, on real
 **Rejected.** Tolerating every `KeyError`: a misspelled name of an output would fail every evaluation of a run.
 So a dict by class name is still refused if it lacks a key. Read it with `get`.
 
-**Test.** The `absent_class_*` and `wrong_key` cases in tests/training/test_validation_check.py.
+**Test.** The `absent_class_*` and `wrong_key` cases in tests/replica/trainer/test_validation_check.py.
 
 **Cost.** A metric that always reads a wrong numeric key fails only at the first evaluation.

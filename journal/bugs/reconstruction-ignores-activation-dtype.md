@@ -10,7 +10,7 @@ can recover.
 **Fix.** They pass through the wire encoding first. With a quantized type, a later cut's figure no longer raises an
 earlier one's. It has no cost.
 
-**Test.** `test_reconstruction_starts_from_the_quantized_activations` in `tests/tuning/test_plan.py`.
+**Test.** `test_reconstruction_starts_from_the_quantized_activations` in `tests/planning/test_plan.py`.
 
 **Effect on the X-ray example.** Its default cut gave 37% with both `float32` and `qint4`, on a set of 256 generated images at 224
 pixels and with pretrained weights. So quantization hides nothing there, and its README keeps the 44% that an earlier

@@ -10,4 +10,4 @@ A correct fix chooses each base among all stores at once, which needs a new entr
 **NumPy.** A restore keeps each tensor object and assigns its `data`. NumPy 2.4 refuses that assignment, so the array must be
 replaced in every attribute, container and closure that holds it. That was not implemented.
 
-**Tests.** The expected failures in tests/training/test_builder_state.py.
+**Tests.** The expected failures in tests/replica/trainer/test_builder_state.py.

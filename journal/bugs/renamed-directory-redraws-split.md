@@ -16,3 +16,5 @@ Rejected: searching all rows, which would refuse a clinic that removes duplicate
 An independent check found three defects of that fix, which each have a test. A retention period searched all rows (`retention_search_slow`), and refused 4 of 900 small clients
 with equal samples (`equal_rows_refused`). A transform's own generator hid a renaming (`private_generator_hides_renaming`).
 If at most half of the ids are new, those rows are now searched first, and matches count only without duplicate inputs. So a partial renaming among duplicates is missed.
+
+**Later.** A redesign [removed or replaced](../decisions/removed-split-tests.md) tests that this entry names.

@@ -12,3 +12,5 @@ Refusing every load in which training has lost an id and validation has gained o
 (`test_training_can_shrink_while_validation_grows`). A fix needs a new stored format with a fingerprint of every trained sample, and was not built.
 
 **Test.** `test_few_renamed_samples_cannot_move_to_validation` (`xfail`). **Cost.** None.
+
+**Later.** A redesign [removed or replaced](../decisions/removed-split-tests.md) tests that this entry names.

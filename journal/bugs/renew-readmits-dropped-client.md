@@ -8,6 +8,6 @@ Case `renew_readmits_dropped_client`, found by an independent test of the operat
 
 **Fix.** A renewal's entry changes only certificates. `clients add` now readmits into a finished run as well.
 
-**Test.** `test_renewal_lifts_neither_a_revocation_nor_a_drop` in tests/coordinator/test_operator_requests.py.
+**Test.** `test_renewal_lifts_neither_a_revocation_nor_a_drop` in tests/replica/coordinator/test_operator_requests.py.
 
 **Cost.** Ledger record 5.

@@ -11,6 +11,6 @@ in any letter case, both registered too.
 (`coordinator/registration.py`).
 
 **Test.** `test_renewal_lifts_neither_a_revocation_nor_a_drop` and `test_only_one_of_two_concurrent_additions_registers`
-in tests/coordinator/test_operator_requests.py.
+in tests/replica/coordinator/test_operator_requests.py.
 
 **Cost.** Protocol version 4.

@@ -12,4 +12,4 @@ The leader keeps a client's first activations for the whole attempt. After an im
 
 A new attempt after every restart would need no checksums, but 900 restarting clients would starve training.
 
-Test: `tests/cluster_simulation/test_changed_passes.py`. Cost: 20 to 40 bytes in each reply, and the uploads in flight for each replacement that is detected.
+Test: `tests/simulations/cluster/test_changed_passes.py`. Cost: 20 to 40 bytes in each reply, and the uploads in flight for each replacement that is detected.

@@ -10,7 +10,7 @@ replicas, and each restarted the client's timer.
 
 **Fix.** It closes a silent connection after that message, which a paused client still needs.
 
-**Test.** tests/coordinator/test_silent_sessions.py.
+**Test.** tests/replica/coordinator/test_silent_sessions.py.
 
 **Cost.** None.
 

@@ -9,6 +9,6 @@ Case `restore_loses_covered_hook`, found by an independent check of the trainer'
 **Fix.** A state lists the parameters whose hooks the steps have changed. If neither the restore nor its first window
 repeats a change, the run pauses before that window commits. The hooks' functions cannot be compared.
 
-**Test.** `test_hook_that_a_restore_loses_is_refused_before_the_next_step_commits` in tests/training/test_builder_state.py.
+**Test.** `test_hook_that_a_restore_loses_is_refused_before_the_next_step_commits` in tests/replica/trainer/test_builder_state.py.
 
 **Cost.** The refusal comes at the restore, and not at the step that added the hook.

@@ -14,4 +14,4 @@ each departure or deferral.
 substitutes, and the lookup cannot see that. The full audit can.
 
 **Test.** `test_each_session_repeats_all_withdrawals_of_its_client` in
-tests/cluster_simulation/test_epoch_membership.py.
+tests/simulations/cluster/test_epoch_membership.py.

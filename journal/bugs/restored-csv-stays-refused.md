@@ -9,3 +9,5 @@ validation rows. With the original file back, it refused every later epoch, beca
 
 **Test.** `test_rows_outside_the_committed_list_are_not_recorded_as_trained` in tests/client/test_validation_split.py.
 **Cost.** One more read of the saved sample list for each load within an epoch.
+
+**Later.** A redesign [removed or replaced](../decisions/removed-split-tests.md) tests that this entry names.

@@ -11,7 +11,7 @@ stored.
 `RecordRequest`. That also covers a redundant `drop` or `set`, whose retries undid later commands too. An entry that a
 repetition must not apply again still carries the id itself, so a failover cannot separate the two.
 
-**Tests.** `test_retried_*` in tests/coordinator/test_operator_requests.py. The cluster simulation requires the id of
+**Tests.** `test_retried_*` in tests/replica/coordinator/test_operator_requests.py. The cluster simulation requires the id of
 every confirmed request in the ledger.
 
 **Cost.** A new command in the ledger, and one entry for each such request.

@@ -12,7 +12,7 @@ attempts.
 the leader confirms a known one without a new entry. A separate entry for the id was rejected: a failover could commit
 the change without it.
 
-**Test.** `test_retried_request_does_not_undo_a_later_one` in tests/coordinator/test_operator_requests.py. The cluster
+**Test.** `test_retried_request_does_not_undo_a_later_one` in tests/replica/coordinator/test_operator_requests.py. The cluster
 simulation checks that no id commits twice.
 
 **Cost.** At most 74 kB in a snapshot.

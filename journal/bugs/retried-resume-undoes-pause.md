@@ -8,6 +8,6 @@ Case `retried_resume_undoes_pause`, found by an independent test of the operator
 
 **Fix.** [Each request takes effect once](retried-request-undoes-later-one.md).
 
-**Test.** `test_retried_*` in tests/coordinator/test_operator_requests.py.
+**Test.** `test_retried_*` in tests/replica/coordinator/test_operator_requests.py.
 
 **Cost.** None.

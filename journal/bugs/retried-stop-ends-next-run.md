@@ -12,7 +12,7 @@ reads. The leader refuses it for any other run but the successor of a failed tri
 without an entry. A table of request ids in the ledger was rejected: a request can take several entries, and a failover
 can separate them.
 
-**Test.** `test_repeated_request_does_not_reach_the_next_run` in tests/coordinator/test_operator_requests.py.
+**Test.** `test_repeated_request_does_not_reach_the_next_run` in tests/replica/coordinator/test_operator_requests.py.
 tests/cli/test_run_wait.py checks the binding.
 
 **Cost.** Protocol version 4.

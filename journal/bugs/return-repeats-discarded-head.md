@@ -11,6 +11,6 @@ borrowed the first samples of the same head order.
 **Fix.** No client returns to, or enters, an epoch whose boundary step was discarded. The check now has no exemption. A
 borrowed sample still occurs once in the next epoch, in an independent order, as every sample does in each epoch.
 
-**Test.** tests/cluster_simulation/test_seals.py.
+**Test.** tests/simulations/cluster/test_seals.py.
 
 **Cost.** That client's samples stay dropped until the next epoch, which opens at once.

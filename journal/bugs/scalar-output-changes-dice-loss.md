@@ -8,6 +8,6 @@ Case `scalar_output_changes_dice_loss`, found by an independent check of validat
 
 **Fix.** Only one that differs between the batches does.
 
-**Test.** tests/training/test_output_shapes.py.
+**Test.** tests/replica/trainer/test_output_shapes.py.
 
 **Cost.** None.

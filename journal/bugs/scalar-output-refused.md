@@ -9,6 +9,6 @@ Case `scalar_output_refused`, found by an independent test of Tasks.
 **Fix.** A scalar is a value of its batch. The loss is the weighted mean of the batches' losses, and the metrics get the
 scalar's weighted mean. The test that expected the refusal now returns a Python number.
 
-**Test.** tests/training/test_output_shapes.py.
+**Test.** tests/replica/trainer/test_output_shapes.py.
 
 **Cost.** None.

@@ -9,6 +9,6 @@ Case `scheduler_alias_refuses_unread_key`, found by an independent check of the 
 **Fix.** If the scheduler's methods or string attributes name some of its keys, only those are compared. The client half
 saves the dict as it was built, so the state does not depend on timing.
 
-**Test.** tests/training/test_scheduler_objects.py.
+**Test.** tests/replica/trainer/test_scheduler_objects.py.
 
 **Cost.** A read by a computed key needs [another check](scheduler-reads-computed-key.md).

@@ -8,6 +8,6 @@ Case `scheduler_copies_large_array`, found by an independent check of the traine
 
 **Fix.** All do.
 
-**Test.** `test_large_shared_value_keeps_its_identity_in_a_restore` in tests/training/test_scheduler_objects.py.
+**Test.** `test_large_shared_value_keeps_its_identity_in_a_restore` in tests/replica/trainer/test_scheduler_objects.py.
 
 **Cost.** Such a value is compared in each window.

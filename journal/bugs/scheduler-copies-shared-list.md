@@ -10,6 +10,6 @@ Case `scheduler_copies_shared_list`, found by a review of the trainer's fixes.
 overwrites only those that have changed. That includes [inner schedulers and helpers](scheduler-helper-loses-data.md). Those
 of a state of 0.3.0 are still copied.
 
-**Test.** tests/training/test_scheduler_objects.py.
+**Test.** tests/replica/trainer/test_scheduler_objects.py.
 
 **Cost.** With a `pipeline_depth` above 1, a change of a value that the client-side scheduler shares is refused.

@@ -10,7 +10,7 @@ describe, and took the new scheduler's instead.
 **Fix.** `SchedulerCodec` saves containers, Enum members and helpers' attributes and slots. It records every object that
 a restore takes from the new scheduler, and refuses by path a step that adds, removes or replaces one.
 
-**Test.** tests/training/test_scheduler_objects.py.
+**Test.** tests/replica/trainer/test_scheduler_objects.py.
 
 **Cost.** One comparison of those objects in each window. A scheduler that assigns another function to an attribute is
 refused.

@@ -8,6 +8,6 @@ Case `scheduler_enum_is_not_restored`, found by an independent check of the trai
 
 **Fix.** Its name is saved. See [the shared fix](scheduler-deque-is-not-restored.md).
 
-**Test.** tests/training/test_scheduler_objects.py.
+**Test.** tests/replica/trainer/test_scheduler_objects.py.
 
 **Cost.** None.

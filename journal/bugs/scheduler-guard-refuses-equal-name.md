@@ -9,6 +9,6 @@ Case `scheduler_guard_refuses_equal_name`, found by an independent check of the 
 **Fix.** A key matches only a dict. An attribute matches only its owner, if the code names that. Any other read still
 matches every namespace, and so do equal keys of two dicts that the code reaches.
 
-**Test.** tests/training/test_scheduler_objects.py.
+**Test.** tests/replica/trainer/test_scheduler_objects.py.
 
 **Cost.** One more pass over the functions' instructions in each restore.

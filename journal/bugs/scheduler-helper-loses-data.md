@@ -13,7 +13,7 @@ scheduler's state are searched too. A state lists each tensor that lies within a
 model, and a restore makes it a view again if the values agree. Refusing views was rejected, because a stored slice of the
 outputs is harmless. NumPy views, and views across stores, [remain a known issue](remaining-views-restored-as-copies.md).
 
-**Test.** tests/training/test_scheduler_objects.py and test_builder_state.py.
+**Test.** tests/replica/trainer/test_scheduler_objects.py and test_builder_state.py.
 
 **Cost.** One more pass over the saved attributes in each window. A helper that changes data of the Task is now refused,
 as is a change of data that a client-side helper reads at a depth above 1.

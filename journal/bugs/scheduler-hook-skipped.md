@@ -5,5 +5,5 @@
 - **How it showed:** The server half was pruned, and the client half was not.
 - **Cause:** The optimizer counted as plain before its scheduler was built, and the integrated update never calls `step`.
 - **Fix:** It is examined after `build_scheduler`, and a hook makes the automatic schedule exact. A hook or a group that appears later stops the run by name.
-- **Test:** `tests/training/test_client_update.py`, `test_hook_that_build_scheduler_registers_runs_in_exact_training`.
+- **Test:** `tests/replica/trainer/test_client_update.py`, `test_hook_that_build_scheduler_registers_runs_in_exact_training`.
 - **Cost:** such a Task trains at 1 × 1.

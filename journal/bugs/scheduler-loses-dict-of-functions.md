@@ -9,6 +9,6 @@ Case `scheduler_loses_dict_of_functions`, found by an independent check of the t
 **Fix.** A restore keeps the functions in their order, also from a state of 0.3.0. See [the shared
 fix](scheduler-deque-is-not-restored.md).
 
-**Test.** tests/training/test_scheduler_objects.py.
+**Test.** tests/replica/trainer/test_scheduler_objects.py.
 
 **Cost.** None.

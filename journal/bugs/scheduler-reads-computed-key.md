@@ -11,7 +11,7 @@ also read the Task's counter through an attribute.
 Its methods see [their own window's](hook-reads-server-step.md) scalars and tensors, as hooks do. The copy could not
 imitate a subclass of `dict`, which remains a known issue, as do containers that a method reaches through the Task.
 
-**Test.** tests/training/test_scheduler_objects.py.
+**Test.** tests/replica/trainer/test_scheduler_objects.py.
 
 **Cost.** At a depth above 1, each step of the scheduler compares the entries of a changed dict. A scheduler of the
 Task's own class adds two scans of its variables to each server-side step.

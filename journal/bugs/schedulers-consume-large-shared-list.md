@@ -10,6 +10,6 @@ small ones.
 
 **Fix.** It compares all of them, and refuses the step by name. A replanned scheduler's steps share one comparison.
 
-**Test.** `test_large_shared_value_that_the_scheduler_changes_is_refused` in tests/training/test_scheduler_objects.py.
+**Test.** `test_large_shared_value_that_the_scheduler_changes_is_refused` in tests/replica/trainer/test_scheduler_objects.py.
 
 **Cost.** Each step encodes a shared value twice, also a large table that never changes.

@@ -9,6 +9,6 @@ schedulers change.
 
 **Fix.** Such a step is refused by name. [Copying the value on write](scheduler-write-is-reverted.md) failed.
 
-**Test.** tests/training/test_scheduler_objects.py.
+**Test.** tests/replica/trainer/test_scheduler_objects.py.
 
 **Cost.** A comparison of each shared value of up to 64 KiB in every step. Release 0.3.0 trained this Task.

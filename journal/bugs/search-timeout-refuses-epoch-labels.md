@@ -17,3 +17,5 @@ if they are at most 20 times as many as it has read. That takes up to twice `dep
 
 **Still open.** A larger dataset is refused. A shuffled one differs from it only in the rows to which the probed samples moved, so no check
 can accept it after reading fewer rows, and a client that reads for hours is dropped anyway. Sample ids avoid the refusal.
+
+**Later.** A redesign [removed or replaced](../decisions/removed-split-tests.md) tests that this entry names.

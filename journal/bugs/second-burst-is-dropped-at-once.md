@@ -8,5 +8,5 @@ dropped healthy images at once.
 **Fix.** A report names the index ranges of its unreadable runs, found by an exponential search. Only ranges that have
 outlasted the timeout are excused.
 
-**Test.** tests/coordinator/test_client_data_reports.py. **Cost.** One timeout for each separate run of corrupt files, and
+**Test.** tests/replica/coordinator/test_client_data_reports.py. **Cost.** One timeout for each separate run of corrupt files, and
 again if a changed list shifts it.

@@ -15,4 +15,4 @@ fails first gives way. After a refused process has taken over, the other counts 
 
 **Limit.** A new leader learns of the second process only when both have tried to join it.
 
-**Tests.** The last two in tests/coordinator/test_session_arbiter.py.
+**Tests.** The last two in tests/replica/coordinator/test_session_arbiter.py.

@@ -13,7 +13,7 @@ includes it. So a client that cannot train, or cannot validate, still costs at m
 Rejected: recording such an outage as `no_contact`. A client whose computation blocks its event loop is silent too, and would return
 and time out for ever.
 
-**Test.** tests/cluster_simulation/test_timeout_costs.py.
+**Test.** tests/simulations/cluster/test_timeout_costs.py.
 
 **Cost.** A client that alternates between serving and hanging costs one timeout for each hang, with a committed window between any two.
 `gpsl clients drop` ends that.

@@ -5,4 +5,4 @@
 - **How it showed:** A layer that the Task had frozen trained again.
 - **Cause:** No state had `requires_grad`.
 - **Fix:** The state has the names of the frozen parameters. A restore builds the optimizer with the initial flags, and then sets the saved ones.
-- **Test:** `tests/training/test_parameter_structure.py`.
+- **Test:** `tests/replica/trainer/test_parameter_structure.py`.

@@ -12,6 +12,6 @@ step, a restart, and the split check's load of epoch 0. Rejected: holding the ta
 the boundary window, and loading validation data only before an epoch, because an evaluation must see an outage end. A shared
 transform whose change shows in no probe has [its own check](shared-transform-hides-epoch.md).
 
-**Test.** tests/client/test_reused_dataset.py and tests/cluster_simulation/test_inventory_timing.py. **Cost.** Each epoch's end
+**Test.** tests/client/test_reused_dataset.py and tests/simulations/cluster/test_inventory_timing.py. **Cost.** Each epoch's end
 waits for the slowest `load_dataset`, which used to overlap the last windows (not measured). A Task that reuses its dataset gets
 about two more calls at each boundary.

@@ -13,3 +13,5 @@ A change makes the client repeat that epoch's `load_dataset` before it reads it.
 
 **Still open.** State in a global variable, a file or the environment, or that another simulated client's call has changed, needs a probe to show it.
 Only repeating the call for every Task is exact, which would triple the load time at each boundary. Test: tests/client/test_identity_limits.py.
+
+**Later.** A redesign [removed or replaced](../decisions/removed-split-tests.md) tests that this entry names.

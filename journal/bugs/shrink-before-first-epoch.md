@@ -13,4 +13,4 @@ entry. The answer of a client with two processes is not recorded, since it may b
 **Cost.** One more commit before an epoch with new samples.
 
 **Test.** `test_list_that_shrinks_before_the_first_epoch_is_a_guarded_loss` in
-tests/cluster_simulation/test_epoch_membership.py.
+tests/simulations/cluster/test_epoch_membership.py.

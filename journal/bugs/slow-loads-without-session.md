@@ -14,7 +14,7 @@ client that keeps failing gets one timeout as before. The limit of 5 further tim
 
 Rejected: loading on a worker thread. A dataset's SQLite connection, for example, belongs to the thread that opened it.
 
-**Test.** tests/client/test_load_reports.py and tests/coordinator/test_load_time.py. Two tests were replaced: a search must now be reported
+**Test.** tests/client/test_load_reports.py and tests/replica/coordinator/test_load_time.py. Two tests were replaced: a search must now be reported
 instead of being short, and the client that gets no more time now reports a problem after each load.
 
 **Cost.** One TLS handshake with each replica for every 10 s of loading, outside the bandwidth limit. Without a leader, each report waits 10 s.

@@ -9,6 +9,6 @@ Case `slow_replication_starves_validation`, found by the independent history che
 **Fix.** It begins on the newest committed checkpoint that no proposal has released or evaluated.
 
 **Test.** `test_committed_checkpoint_is_evaluated_while_later_windows_replicate` in
-tests/coordinator/test_evaluation.py.
+tests/replica/coordinator/test_evaluation.py.
 
 **Cost.** None.

@@ -10,7 +10,7 @@ partial result without any client, and was never evaluated again.
 **Fix.** That limit now applies only to a finished run, whose clients may have been shut down, and to departed clients.
 Others get `departure_timeout_s`, as in training.
 
-**Test.** `test_only_a_disconnected_client_*` in tests/coordinator/test_evaluation.py. Its predecessor expected the 45 s in an
+**Test.** `test_only_a_disconnected_client_*` in tests/replica/coordinator/test_evaluation.py. Its predecessor expected the 45 s in an
 unfinished run, and now expects them in a finished one.
 
 **Cost.** With deferral, an absent client can delay the next evaluation by up to `departure_timeout_s`.

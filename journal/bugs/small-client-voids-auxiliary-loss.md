@@ -8,6 +8,6 @@ Case `small_client_voids_auxiliary_loss`, found by an independent check of the f
 
 **Fix.** It omits them, as long as the loss of all rows together is finite.
 
-**Test.** tests/training/test_evaluator.py.
+**Test.** tests/replica/trainer/test_evaluator.py.
 
 **Cost.** None.

@@ -16,7 +16,7 @@ A result without samples records a client's error.
 `broadcast_labels_change_loss` (`mse_loss` broadcast [N] against [N, 1]), `unusable_label_type_wins` (two clients with float64
 displaced the one with int64) and `multilabel_metric_error_accepted` (a metric that always raises passed the check).
 
-**Test.** The `label_type` tests in tests/coordinator/test_evaluation.py and tests/training/test_evaluator.py, and
-`test_metric_may_need_class_indices_*` and `test_metric_that_always_raises_*` in tests/training/test_validation_check.py.
+**Test.** The `label_type` tests in tests/replica/coordinator/test_evaluation.py and tests/replica/trainer/test_evaluator.py, and
+`test_metric_may_need_class_indices_*` and `test_metric_that_always_raises_*` in tests/replica/trainer/test_validation_check.py.
 
 **Cost.** A client with class indices among clients with soft labels is named only at the end of the evaluation.

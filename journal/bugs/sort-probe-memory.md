@@ -7,3 +7,5 @@ Found by an independent check of sorted-output-validation.md, which caused it. A
 **Fix.** It compares about 4,096 columns of each row. **Cost.** That Task peaks at 1.4 GB.
 
 **Test.** `test_sorted_rows_of_a_large_output_are_compared_in_few_columns`.
+
+**Later.** 9465afaf changed this code, and removed `test_sorted_rows_of_a_large_output_are_compared_in_few_columns`.

@@ -16,8 +16,10 @@ such a model would exceed the memory limit.
 **Open.** Sorted rows without indices are missed if they are random, if the output is a single matrix, which is not probed, or if the first
 batch's keys are equal. The last case has the expected failure `test_sorted_output_without_indices_may_begin_with_equal_keys`.
 
-**Test.** In tests/training/test_output_shapes.py, from `test_metrics_are_right_if_the_model_sorts_its_batch` to
+**Test.** In tests/replica/trainer/test_output_shapes.py, from `test_metrics_are_right_if_the_model_sorts_its_batch` to
 `test_random_or_batch_dependent_output_needs_no_single_pass`.
 
 **Cost.** Passes over four more batches in each evaluation, except for a single matrix with fewer than B - 1 columns.
 A model that returns indices fails above `max_in_flight_bytes` of activations, even if the Task does not read them.
+
+**Later.** 9465afaf changed this code, and removed `test_random_or_batch_dependent_output_needs_no_single_pass`.

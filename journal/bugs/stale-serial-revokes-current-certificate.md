@@ -11,6 +11,6 @@ certificate.
 
 **Fix.** A replica forgets the use of a serial that is revoked.
 
-**Test.** tests/cluster_simulation/test_certificate_renewal.py.
+**Test.** tests/simulations/cluster/test_certificate_renewal.py.
 
 **Cost.** None.

@@ -12,7 +12,7 @@ in mid-run.
 `accept-build`. A new trainer process for each run was rejected: it does nothing for clients, and a replay of the ledger
 would start one for every past run.
 
-**Test.** tests/training/test_task_code.py.
+**Test.** tests/model/test_task_code.py.
 
 **Cost.** Ledger record 5. Correcting a Task within a run now needs `gpsl replicas accept-build`. A module that cannot
 be imported twice needs a restart after an edit. The digest omits modules that only a method imports.

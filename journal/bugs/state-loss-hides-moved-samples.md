@@ -11,3 +11,5 @@ only removed rows (`test_training_can_shrink_or_grow_after_a_state_loss`), and i
 Only the digest tells those cases apart, and testing it takes one hash for each subset of the validation ids. A fix needs a copy of the ids outside the state directory, and was not built.
 
 **Test.** `test_samples_cannot_move_to_validation_during_a_state_loss` (`xfail`). **Cost.** None.
+
+**Later.** A redesign [removed or replaced](../decisions/removed-split-tests.md) tests that this entry names.

@@ -8,6 +8,6 @@ Case `stop_of_finished_run_is_not_final`, found by an independent test of the op
 
 **Fix.** It commits the stop. Status and the audit still call such a run finished.
 
-**Test.** `test_stop_of_a_finished_run_is_final` in tests/coordinator/test_operator_requests.py.
+**Test.** `test_stop_of_a_finished_run_is_final` in tests/replica/coordinator/test_operator_requests.py.
 
 **Cost.** Snapshot 6.

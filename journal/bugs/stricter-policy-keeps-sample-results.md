@@ -11,4 +11,4 @@ With the separate entry, the first upgraded leader also deletes what 0.5.0 has k
 
 **Cost.** The other clinics' results in the same blobs go too. `gpsl evaluate` of an export computes them again.
 
-**Tests.** The two `test_results_omit_a_client_that_forbids_storage` tests of tests/simulations/cluster/test_evaluation_runs.py.
+**Tests.** The two `test_results_omit_a_client_that_forbids_storage_and_a_stricter_policy_deletes_them` tests of tests/simulations/cluster/test_evaluation_runs.py.

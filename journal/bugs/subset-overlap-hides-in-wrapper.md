@@ -11,3 +11,5 @@ An independent check showed that this refused a correct Task (`last_visit_valida
 first visit, and another the last. A client cannot distinguish such a selection from an augmentation.
 
 **Tests.** tests/client/test_subset_overlap.py has the correct Task, and the overlap as an `xfail`.
+
+**Later.** A redesign [removed or replaced](../decisions/removed-split-tests.md) tests that this entry names.

@@ -10,4 +10,4 @@ Case: `successor_guard_holds`. Found by an independent test of the sampling.
 **Fix.** Before a run's first epoch, and before a continued run reopens one, the guard judges against the run's
 holdings. It costs nothing.
 
-**Test.** `test_departure_before_the_first_epoch_counts_against_all_holdings` in tests/coordinator/test_drop_guard.py.
+**Test.** `test_departure_before_the_first_epoch_counts_against_all_holdings` in tests/replica/coordinator/test_drop_guard.py.

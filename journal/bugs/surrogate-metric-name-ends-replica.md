@@ -9,6 +9,6 @@ fault.
 
 **Fix.** Both are escaped where they leave the Task.
 
-**Test.** tests/training/test_surrogates.py.
+**Test.** tests/model/test_surrogates.py.
 
 **Cost.** None.

@@ -8,6 +8,6 @@ Case `task_base_exception_ends_replica`, found by an independent check of the fi
 
 **Fix.** It reports any exception, and the run pauses.
 
-**Test.** tests/training/test_evaluator.py.
+**Test.** tests/replica/trainer/test_evaluator.py.
 
 **Cost.** None.

@@ -8,4 +8,4 @@ unchanged data differently, and was refused.
 **Fix.** A generator gets the run's seed if its state differs in a second instance of the Task or, if both instances share it, if
 NumPy records a seed of at least 2**80. A module-level or class-level `random.Random()` needed [a later fix](module-generator-unseeded.md).
 
-**Test.** tests/training/test_private_generators.py. **Cost.** A client constructs a Task that holds generators twice.
+**Test.** tests/model/test_private_generators.py. **Cost.** A client constructs a Task that holds generators twice.

@@ -9,6 +9,6 @@ Case `task_state_restores_old_horizon`, found by an independent check of the tra
 **Fix.** In a restore that replans, the server half's scheduler and group options are loaded again after
 `Task.load_state_dict`. The client half was already loaded after it.
 
-**Test.** `test_task_state_dict_does_not_undo_a_continuation` in tests/training/test_rate_factor.py.
+**Test.** `test_task_state_dict_does_not_undo_a_continuation` in tests/replica/trainer/test_rate_factor.py.
 
 **Cost.** None.

@@ -8,6 +8,6 @@ Case `time_major_output_voids_validation`, found by an independent test of Tasks
 
 **Fix.** A pass with another number of rows shows which dimension has them.
 
-**Test.** tests/training/test_output_shapes.py.
+**Test.** tests/replica/trainer/test_output_shapes.py.
 
 **Cost.** One pass of 2 rows in each evaluation, if an inner dimension equals the batch size.

@@ -11,6 +11,6 @@ and in `min` or `quantile` for an absent class.
 
 **Rejected.** Tolerating every `RuntimeError`, which [accepts a metric that always raises](soft-labels-void-validation.md).
 
-**Test.** `test_metric_may_be_undefined_on_the_first_batch` in tests/training/test_validation_check.py.
+**Test.** `test_metric_may_be_undefined_on_the_first_batch` in tests/replica/trainer/test_validation_check.py.
 
 **Cost.** Only after such an error: calls on up to 4,096 rows or 256 MiB. A metric that needs more is still refused.

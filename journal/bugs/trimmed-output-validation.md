@@ -13,6 +13,6 @@ selects [one pass on all samples](packed-output-validation.md). A shape that fir
 Keeping all activations would solve both, but may exhaust the leader's memory.
 Of 350 random cases of 7 layouts, with batches of only 1 to 6 samples, 315 were right, 23 failed with the cause, and 12 with [flattened batch-major rows](flattened-trimmed-output-validation.md) raised in the loss.
 
-**Test.** The `trimmed` and `prefix` cases in tests/training/test_output_shapes.py, and the expected failure `test_output_length_may_first_vary_in_a_later_batch`.
+**Test.** The `trimmed` and `prefix` cases in tests/replica/trainer/test_output_shapes.py, and the expected failure `test_output_length_may_first_vary_in_a_later_batch`.
 
 **Cost.** For such an output, B passes of 2 samples and one of B in each evaluation.

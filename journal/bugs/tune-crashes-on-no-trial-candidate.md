@@ -8,4 +8,4 @@ Case `tune_crashes_on_no_trial_candidate`. Found by an independent test of the o
 
 **Fix.** It tests for `window_steps`. It has no cost.
 
-**Test.** `test_disabled_trial_stays_disabled_in_rehearsals_and_verdicts` in `tests/tuning/test_tune.py`.
+**Test.** `test_disabled_trial_stays_disabled_in_rehearsals_and_verdicts` in `tests/planning/test_tune.py`.

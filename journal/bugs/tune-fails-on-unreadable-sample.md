@@ -11,5 +11,5 @@ validation samples.
 up, so each batch stays full. From there on its batches differ from those of a run, which substitutes a keyed draw. It
 costs one check for finite values for each load, and a second load where a client has one row in a block.
 
-**Tests.** `test_unreadable_sample_is_skipped` in `tests/tuning/test_rehearsed_data.py`, and the exposure test in
-`tests/tuning/test_plan.py`.
+**Tests.** `test_unreadable_sample_is_skipped` in `tests/planning/test_rehearsed_data.py`, and the exposure test in
+`tests/planning/test_plan.py`.

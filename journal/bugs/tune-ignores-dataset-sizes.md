@@ -9,6 +9,6 @@
 **Fix.** The planner asks for each epoch's size when it reaches that epoch. With less data than the population, the size changes in proportion.
 The schedulers keep the planned horizon, as in a real run.
 
-**Test.** `test_windows_follow_the_size_of_each_epoch` in `tests/tuning/test_rehearsed_data.py`.
+**Test.** `test_windows_follow_the_size_of_each_epoch` in `tests/planning/test_rehearsed_data.py`.
 
 **Cost.** None: the datasets that were counted are those that train.

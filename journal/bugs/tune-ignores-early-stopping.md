@@ -11,4 +11,4 @@ run's end. The real deficit was +0.017.
 simulation's summary. All candidates' times still cover the planned steps, so that they stay comparable. It costs a
 validation for each checkpoint, with early stopping only.
 
-**Test.** `test_early_stopping_ends_a_rehearsal_and_changes_no_step` in `tests/tuning/test_rehearsed_data.py`.
+**Test.** `test_early_stopping_ends_a_rehearsal_and_changes_no_step` in `tests/planning/test_rehearsed_data.py`.

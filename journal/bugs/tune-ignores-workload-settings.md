@@ -11,4 +11,4 @@ operator had excluded. It now holds for every rehearsal, and is printed with the
 **Depths.** The ramps took their depths from the controller's constants, 2 and 3, and the documented 4 was never tried.
 They now have depths of 2, 3 and 4, which adds up to half to the time of modelling them.
 
-**Tests.** One for each in `tests/tuning/test_tune.py`.
+**Tests.** One for each in `tests/planning/test_tune.py`.

@@ -9,4 +9,4 @@ Case `tune_minimizes_auroc`. Found by an independent test of the operator's tool
 **Fix.** The rule of early stopping comes first. A name with a negation or with words of both directions needs `:min` or
 `:max`, except `dice_loss` and `iou_loss`. So a name such as `f1_loss` now needs the suffix.
 
-**Tests.** The two tests of directions in `tests/tuning/test_search.py`.
+**Tests.** The two tests of directions in `tests/planning/test_search.py`.

@@ -9,6 +9,6 @@ Case `tune_reinterprets_validation_labels`, found by an independent check of rec
 **Fix.** A rehearsal accepts and selects label types with the coordinator's functions in `Layout`. It omits and logs each client that a
 cluster would list as missing, and fails with both layouts if no client remains.
 
-**Test.** tests/tuning/test_validation_labels.py.
+**Test.** tests/planning/test_validation_labels.py.
 
 **Cost.** None.

@@ -11,4 +11,4 @@ The real deficits were +0.05 to +0.09.
 With less data than the population, an epoch takes several passes. A rehearsal still has the planned step count if the
 datasets shrink. It costs one `load_dataset` and its checks for each client and epoch.
 
-**Test.** `test_each_epoch_trains_on_its_own_dataset` in `tests/tuning/test_rehearsed_data.py`.
+**Test.** `test_each_epoch_trains_on_its_own_dataset` in `tests/planning/test_rehearsed_data.py`.

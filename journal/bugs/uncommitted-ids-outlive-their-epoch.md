@@ -10,3 +10,5 @@ and refused its corrected files in every later epoch.
 **Failed attempt.** Discarding keys that are still listed hid an overlap (`test_augmentation_does_not_hide_an_overlap`). They stay provisional.
 
 **Test.** `test_later_epoch_keeps_the_ids_of_an_unused_list_only_if_it_has_committed`. **Cost.** One more read of the split file in each epoch.
+
+**Later.** A redesign [removed or replaced](../decisions/removed-split-tests.md) tests that this entry names.

@@ -8,6 +8,6 @@ Case `unfrozen_layer_gets_other_schedule`, found by an independent check of the 
 
 **Fix.** The group with the same index wins it.
 
-**Test.** tests/training/test_parameter_groups.py.
+**Test.** tests/replica/trainer/test_parameter_groups.py.
 
 **Cost.** None.

@@ -8,6 +8,6 @@ Case `unmount_in_evaluation_prevents_return`, found by an independent test of st
 
 **Fix.** `ValidationReply.is_outage` classifies the error like `Problem.is_outage`. A failed reply still counts as no progress.
 
-**Test.** `test_client_that_never_validates_costs_at_most_two_timeouts_in_an_epoch` in tests/cluster_simulation/test_timeout_costs.py.
+**Test.** `test_client_that_never_validates_costs_at_most_two_timeouts_in_an_epoch` in tests/simulations/cluster/test_timeout_costs.py.
 
 **Cost.** One field in client protocol 4. A validation file that stays missing costs two timeouts in an epoch instead of one.

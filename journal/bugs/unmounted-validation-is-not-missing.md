@@ -12,6 +12,6 @@ it for the timeout, any other result is partial once, and from then on the clien
 fails if its labels file is gone too.
 
 **Test.** `test_client_whose_validation_set_is_gone_is_awaited_and_then_missing` in
-tests/coordinator/test_evaluation.py.
+tests/replica/coordinator/test_evaluation.py.
 
 **Cost.** Snapshot 6. Removing a validation set on purpose costs one timeout or one partial result.

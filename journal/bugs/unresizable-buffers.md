@@ -5,4 +5,4 @@
 - **How it showed:** Quantization-aware training failed before step 1.
 - **Cause:** `Tensor.numpy` forbids `resize_` on the tensor's storage.
 - **Fix:** The bytes are read through a DLPack alias, which has a storage object of its own and copies nothing.
-- **Test:** `tests/training/test_unusual_state.py`.
+- **Test:** `tests/model/test_unusual_state.py`.

@@ -10,3 +10,5 @@ labels file after the drop guard had held a wrong one, and a first validation fi
 **Tests.** `test_listed_rows_can_move_to_validation_only_before_their_list_commits`, `test_restored_labels_replace_an_uncommitted_list_of_validation_rows`.
 
 **Cost.** A client reads its split file once more in each epoch, and writes it once more if it has new samples.
+
+**Later.** A redesign [removed or replaced](../decisions/removed-split-tests.md) tests that this entry names.

@@ -16,6 +16,6 @@ misses a changed flag that the code before the cut reads only in evaluation.
 
 Comparing traces on the evaluator's own model, before and after it loads a state, is untried. It could only fail the evaluation.
 
-**Test.** tests/training/test_unwatched_state.py, as expected failures.
+**Test.** tests/model/test_unwatched_state.py, as expected failures.
 
 **Cost.** None.

@@ -15,3 +15,5 @@ whole dataset once.
 **Why the validation is not repaired.** With ids, the stored sample lists do show which validation samples were trained on. But after k
 epochs of a 20% split, a fraction of 0.2^(k-1) of them is untrained: 1 in 625 after five. A result on those is mostly empty, and never comparable
 with the stored optimistic ones, so early stopping would stop at once and select an old checkpoint. The run has no held-out data, and only other data can validate it.
+
+**Later.** A redesign [removed or replaced](../decisions/removed-split-tests.md) tests that this entry names.

@@ -17,6 +17,6 @@ no seal, because 0.3.0 trained no window after a run's last step.
 can have that state: the log is never compacted, and such a snapshot is replayed from it. A test now shows that. The guess from the schedule that stood in
 for the field is removed, because it discarded windows that a schedule had planned without a backward phase before a continuation.
 
-**Tests.** tests/coordinator/test_inherited_seals.py and tests/compatibility/test_skipped_backward.py, which compares the final weights with plain PyTorch.
+**Tests.** tests/replica/coordinator/test_inherited_seals.py and tests/compatibility/test_skipped_backward.py, which compares the final weights with plain PyTorch.
 
 **Cost.** The samples of those windows, in one epoch. Such a run no longer ends with the weights that 0.3.0 would have reached.

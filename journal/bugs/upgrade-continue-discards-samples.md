@@ -10,6 +10,6 @@ Case `upgrade_continue_discards_samples`, found by an independent check of [the 
 A Task without one that derives its loss or its rate from `training_settings.epochs` or `max_steps` is not detected, like a changed label:
 such a window gives a second sum of the same rows.
 
-**Test.** tests/coordinator/test_inherited_seals.py. **Cost.** A field in `ContinueRun`.
+**Test.** tests/replica/coordinator/test_inherited_seals.py. **Cost.** A field in `ContinueRun`.
 
 **Superseded.** That rule still allowed a second sum. [A refusal has replaced it](upgrade-gives-second-sum.md), and its tests.

@@ -5,4 +5,4 @@
 - **How it showed:** The added steps trained at a rate of 0.
 - **Cause:** The first fix needed values that older states lack.
 - **Fix:** [The comparison](continue-old-horizon.md) needs only the old limits.
-- **Test:** `tests/training/test_parameter_structure.py`.
+- **Test:** `tests/replica/trainer/test_parameter_structure.py`.

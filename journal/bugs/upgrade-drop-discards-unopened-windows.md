@@ -12,7 +12,7 @@ discard one is refused until another of its clients has joined. A revocation end
 
 **Rejected.** Removing the inherited seals: a second sum would again reveal an input.
 
-**Tests.** tests/coordinator/test_inherited_seals.py.
+**Tests.** tests/replica/coordinator/test_inherited_seals.py.
 
 **Cost.** Such a drop may have to be repeated. Such a revocation prints 0 dropped samples; the status has the count after the departure.
 

@@ -8,7 +8,7 @@ Case `upgrade_early_stop_discards_samples`, found by an independent check of [th
 
 **Fix.** A window after an uncommitted checkpoint is not sealed. 0.3.0 evaluates only committed checkpoints, so it has no sum.
 
-**Test.** tests/coordinator/test_inherited_seals.py.
+**Test.** tests/replica/coordinator/test_inherited_seals.py.
 
 **Cost.** If the upgrade falls between a checkpoint's commit and its evaluation's, the next windows may have a sum, and stay sealed.
 After an early stop at that checkpoint, a longer run is [refused until they have committed](upgrade-evaluation-never-times-out.md).

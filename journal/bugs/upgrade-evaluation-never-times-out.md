@@ -11,6 +11,6 @@ Only a pipeline's clients counted as blocking them. The refusal of another lengt
 **Fix.** The clients that a required evaluation awaits count too, so the status names them, and `gpsl run accept-loss` or a drop ends the wait.
 Another length is also refused after an early stop, until a continuation without options has trained those windows.
 
-**Tests.** tests/coordinator/test_inherited_seals.py.
+**Tests.** tests/replica/coordinator/test_inherited_seals.py.
 
 **Cost.** Going on without the client costs those windows, on record. They may have a sum, because a failover can lose an evaluation's entry.

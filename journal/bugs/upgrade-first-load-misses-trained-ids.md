@@ -12,3 +12,5 @@ tools. A clinic moved 5 trained rows into its first validation file during the u
 
 **Open without ids.** 0.3.0 stored only a count and 8 one-byte probes, which cannot tell moved rows from removed rows beside a new validation file. Refusing
 every shorter list would stop valid continuations, and miss a move beside added rows. Test: `test_samples_without_ids_cannot_move_without_a_split_file`.
+
+**Later.** A redesign [removed or replaced](../decisions/removed-split-tests.md) tests that this entry names.

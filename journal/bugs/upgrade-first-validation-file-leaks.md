@@ -11,3 +11,5 @@
 **Failed attempt.** Doing so for a stored `random_split` refused an epoch that 0.3.0 had opened on another split (`test_open_epoch_keeps_its_samples`). Such a split is exempt.
 
 That fix had [further holes](upgrade-first-load-misses-trained-ids.md).
+
+**Later.** A redesign [removed or replaced](../decisions/removed-split-tests.md) tests that this entry names.

@@ -24,7 +24,7 @@ Both rules are removed. So that plain use loses no samples, a drop and a change 
 the windows have committed, and the message names the command that trains them. A revocation and another `--lr-factor`
 cannot wait, and discard them. So does [a drop if they cannot commit](upgrade-refuses-drop-of-faulty-client.md).
 
-**Tests.** tests/coordinator/test_inherited_seals.py. A refused continuation, a dead client and a revocation with a
+**Tests.** tests/replica/coordinator/test_inherited_seals.py. A refused continuation, a dead client and a revocation with a
 stale backup also ran on real processes, on data that 0.3.0 wrote.
 
 **Cost.** One more command before a drop or a longer run. A revocation, a dead client or an unreadable sample costs all

@@ -10,6 +10,6 @@ Case `upgrade_leave_is_not_confirmed`, found by an independent check of [the inh
 
 Rejected: confirming the departure at once. The windows may have a sum, so they would have to be discarded.
 
-**Test.** `test_client_that_leaves_a_paused_run_is_told_which_steps_must_commit` in tests/coordinator/test_inherited_seals.py.
+**Test.** `test_client_that_leaves_a_paused_run_is_told_which_steps_must_commit` in tests/replica/coordinator/test_inherited_seals.py.
 
 **Cost.** One message in client protocol 4. The client can leave only after those steps.

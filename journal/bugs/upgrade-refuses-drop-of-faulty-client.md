@@ -9,4 +9,4 @@ Case `upgrade_refuses_drop_of_faulty_client`, found by an independent check of [
 **Fix.** It also ends with an error pause, or once the operator has set the pause step that it names. The drop then discards the
 uncommitted windows, as a revocation does, so none gives a second sum.
 
-**Test.** tests/coordinator/test_inherited_seals.py. **Cost.** Those windows' samples, on record, also if the drop is repeated before a healthy run has reached the pause.
+**Test.** tests/replica/coordinator/test_inherited_seals.py. **Cost.** Those windows' samples, on record, also if the drop is repeated before a healthy run has reached the pause.

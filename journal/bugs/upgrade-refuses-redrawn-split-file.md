@@ -10,3 +10,5 @@ The records matter because an evaluation, as after `gpsl run stop`, has no alloc
 **Tests.** `test_split_file_of_a_redrawn_split_is_discarded`, and `test_split_file_of_the_first_epoch_is_kept` for the opposite case.
 
 **Cost.** A client reads the run's records if it has no split file of format 2, and may call `load_dataset` twice more.
+
+**Later.** A redesign [removed or replaced](../decisions/removed-split-tests.md) tests that this entry names.

@@ -9,3 +9,5 @@ Case `upgrade_refuses_stored_split_of_varying_length`, found by an independent c
 **Fix.** The length under the epoch's own seed is accepted too. **Cost.** Two more `load_dataset` calls, once.
 
 **Test.** `test_split_whose_length_depends_on_the_seed_continues`.
+
+**Later.** A redesign [removed or replaced](../decisions/removed-split-tests.md) tests that this entry names.

@@ -7,3 +7,5 @@ Case `upgrade_refuses_stored_demo`, found by an independent check of [the exact 
 **Fix.** Without a workload, `gpsl simulate` takes the explicit windows of an earlier release's manifest. It has no cost.
 
 **Test.** `test_stored_demo_keeps_its_explicit_windows` in `tests/compatibility/test_stored_schedules.py`.
+
+**Later.** 6ab6c519 changed this code, and removed `test_stored_demo_keeps_its_explicit_windows`.

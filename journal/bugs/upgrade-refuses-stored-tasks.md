@@ -11,6 +11,6 @@ old descriptor was restored, and then counted as changed.
 **Fix.** A server-side hook is accepted if `load_state_dict` registers hooks or names its handle. A parameter's
 attribute of any size is saved once it changes. A stored descriptor is ignored.
 
-**Test.** tests/training/test_builder_state.py and test_late_changes.py.
+**Test.** tests/replica/trainer/test_builder_state.py and test_late_changes.py.
 
 **Cost.** A copy of each parameter's initial attributes, and a comparison with it in each window.

@@ -10,8 +10,10 @@ yet.
 **Fix.** The wait ends with a history, or once every other client of the window has joined.
 
 **Test.** `test_client_without_a_history_ends_the_wait_only_as_the_last_one` in
-tests/coordinator/test_inherited_seals.py.
+tests/replica/coordinator/test_inherited_seals.py.
 
 **Cost.** None.
 
 **Superseded.** That rule still allowed a second sum. [A refusal has replaced it](upgrade-gives-second-sum.md), and its tests.
+
+**Later.** 05a9e510 changed this code, and removed `test_client_without_a_history_ends_the_wait_only_as_the_last_one`.

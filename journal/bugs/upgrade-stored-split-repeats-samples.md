@@ -17,3 +17,5 @@ the disk. A refusal of every tie stops an ordinary tabular run. The epoch's own 
 
 **Not a bug.** After a continuation, the reopened epoch has the first split and also the borrowed samples outside it: 95 for a list of 93, each once.
 A checker that expects the list's length fails there, as it does without an upgrade if borrowed rows are removed.
+
+**Later.** A redesign [removed or replaced](../decisions/removed-split-tests.md) tests that this entry names.

@@ -8,6 +8,6 @@ Case `validation_changes_threads`, found by an independent test of validation.
 
 **Fix.** It restores the count after it has built its Task and models.
 
-**Test.** tests/training/test_evaluator.py.
+**Test.** tests/replica/trainer/test_evaluator.py.
 
 **Cost.** None.

@@ -8,6 +8,6 @@ Case `validation_disables_dropout`, found by an independent test of validation.
 
 **Fix.** Shared layers are in evaluation mode only during the evaluator's own passes.
 
-**Test.** tests/training/test_evaluator.py.
+**Test.** tests/replica/trainer/test_evaluator.py.
 
 **Cost.** None.

@@ -9,6 +9,6 @@ Case `validation_exceeds_leader_memory`, found by the independent history check.
 **Fix.** The copies in flight take at most an eighth of `max_in_flight_bytes`. The other clients wait, and their
 timeouts do not run.
 
-**Test.** `test_requests_with_large_weights_wait_for_earlier_ones` in tests/coordinator/test_evaluation.py.
+**Test.** `test_requests_with_large_weights_wait_for_earlier_ones` in tests/replica/coordinator/test_evaluation.py.
 
 **Cost.** With such weights, 15 clients validate at a time.

@@ -6,4 +6,4 @@
 
 **Fix.** The same, for validation replies. One with more rows than requested is refused too.
 
-**Test.** tests/coordinator/test_client_data_reports.py. **Cost.** None.
+**Test.** tests/replica/coordinator/test_client_data_reports.py. **Cost.** None.

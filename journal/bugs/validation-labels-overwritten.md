@@ -8,6 +8,6 @@ Case `validation_labels_overwritten`, found by an independent test of validation
 
 **Fix.** Each gets its own copy.
 
-**Test.** tests/training/test_evaluator.py.
+**Test.** tests/replica/trainer/test_evaluator.py.
 
 **Cost.** None.

@@ -8,6 +8,6 @@ Case `validation_single_row`, found by an independent test of validation.
 
 **Fix.** A single row is evaluated as two copies, of which one is kept.
 
-**Test.** tests/training/test_evaluator.py.
+**Test.** tests/replica/trainer/test_evaluator.py.
 
 **Cost.** None.

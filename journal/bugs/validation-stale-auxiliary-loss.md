@@ -10,6 +10,6 @@ Case `validation_stale_auxiliary_loss`, found by an independent test of validati
 weighted mean is the result. Using that mean always was rejected: class weights cancel within a client that has one
 class.
 
-**Test.** tests/training/test_evaluator.py.
+**Test.** tests/replica/trainer/test_evaluator.py.
 
 **Cost.** One more call of `compute_loss` for each batch.

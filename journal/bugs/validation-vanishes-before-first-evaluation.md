@@ -8,4 +8,4 @@ complete.
 **Fix.** An empty reply says whether the client's stored split has validation samples, and is then [an
 outage](unmounted-validation-is-not-missing.md). A client that also lost its state directory cannot know.
 
-**Test.** tests/coordinator/test_vanished_validation.py. **Cost.** One field in client protocol 4.
+**Test.** tests/replica/coordinator/test_vanished_validation.py. **Cost.** One field in client protocol 4.

@@ -13,7 +13,7 @@ At 2 × 3 on real processes, a hook that reads a dict gave three different model
 The scheduler's functions then run at a fixed point among the steps, so it does not matter which of the Task's values they read. Each window keeps the groups' options
 and the scheduler's state for its update. A function that holds the optimizer or a tensor could read what the updates change, so its steps wait.
 
-**Result.** Both Tasks give bit-identical weights in the three runs. `tests/training/test_hook_values.py` draws the distance and a failover from a seed.
+**Result.** Both Tasks give bit-identical weights in the three runs. `tests/replica/trainer/test_hook_values.py` draws the distance and a failover from a seed.
 The loss may now also step a `ReduceLROnPlateau` of the client half, which was refused.
 
 **Cost.** The trainer's CPU time for a window of the synthetic Task, as medians in ms, on a loaded machine:

@@ -16,5 +16,5 @@ older entries. With an explicit timeout, the audit's P5 verdict counts the steps
 epoch with links that are up 99.9% of the time.
 
 **Tests.** `test_outage_below_the_departure_timeout_changes_no_batch_by_default` in
-tests/cluster_simulation/test_epoch_membership.py, `test_verdict_counts_the_steps_without_deferred_clients`, and
+tests/simulations/cluster/test_epoch_membership.py, `test_verdict_counts_the_steps_without_deferred_clients`, and
 tests/compatibility/test_former_defaults.py.

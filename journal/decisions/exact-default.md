@@ -17,7 +17,7 @@ deleted three fitted corrections and limited the staleness by the rate. A regres
 | The X-ray example | Exact. No stale schedule's accuracy is measured on real findings, and clinics copy that file. |
 
 **Tests.** `tests/end_to_end/test_default_schedule.py` compares `gpsl simulate` with a plain PyTorch loop, on a run that the automatic schedule changes.
-`tests/compatibility/test_stored_schedules.py` has three releases' runs. `tests/tuning/test_known_issues.py` keeps the loss of the automatic schedule.
+`tests/compatibility/test_stored_schedules.py` has three releases' runs. `tests/planning/test_known_issues.py` keeps the loss of the automatic schedule.
 
 **The cost.** The reference takes a modelled 35 hours under its stalls by default, instead of 161 s. The coordinator also gets a gradient sum for every step.
 The demo had an explicit 16 × 8, and takes 190 s with the automatic schedule. It then ends 0.04 points below centralized training.

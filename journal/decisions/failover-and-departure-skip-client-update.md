@@ -41,7 +41,7 @@ A key holder whose connection the leader had closed was deferred before it could
 
 ## Tests
 
-`tests/cluster_simulation/test_seals.py` fails a key holder before and after its key. The simulation refuses any `SkipBackward`, and any two
+`tests/simulations/cluster/test_seals.py` fails a key holder before and after its key. The simulation refuses any `SkipBackward`, and any two
 different sums that share a sample, also in different windows, after disk losses too. Three planted bugs show that it can.
 `tests/end_to_end/test_sealed_windows.py` kills a real leader at a seal, and `tests/compatibility/test_skipped_backward.py` continues a stored run.
 

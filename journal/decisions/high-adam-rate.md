@@ -46,8 +46,8 @@ fails its comparison, as would plain PyTorch on the same batches, with 62.8, 69.
 
 ## Tests
 
-`test_rate_limits_the_staleness` in `tests/schedule/test_limits.py`, `test_peak_of_the_scheduled_rate_limits_the_staleness` in `tests/training/test_client_update.py`,
-and `test_flat_direction_moves_by_the_sum_of_the_rates` in `tests/training/test_integrated_update.py`.
+`test_rate_limits_the_staleness` in `tests/schedule/test_limits.py`, `test_peak_of_the_scheduled_rate_limits_the_staleness` in `tests/replica/trainer/test_client_update.py`,
+and `test_flat_direction_moves_by_the_sum_of_the_rates` in `tests/replica/trainer/test_integrated_update.py`.
 
 ## The cost
 

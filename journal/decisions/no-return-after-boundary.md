@@ -17,4 +17,4 @@ never have reported one.
 **Cost.** 4 bytes in the ledger for each later slot. The schedulers' horizon stays as it was.
 
 **Tests.** `test_client_that_has_missed_the_opening_enters_the_epoch` in
-tests/cluster_simulation/test_epoch_membership.py, and `misses_opening` in tests/audit/test_return_limits.py.
+tests/simulations/cluster/test_epoch_membership.py, and `misses_opening` in tests/audit/test_return_limits.py.

@@ -35,7 +35,7 @@ the others have nearly finished all four.
 
 ## What was tried
 
-A model of the shared link and each client's own (`tests/coordinator/test_pacing.py`) ran beside the machines.
+A model of the shared link and each client's own (`tests/replica/gateway/test_pacing.py`) ran beside the machines.
 
 | Design | First commit | What it showed |
 | --- | --- | --- |

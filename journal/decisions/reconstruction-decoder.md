@@ -61,4 +61,4 @@ initialized ViT 0.99. On an overloaded machine, a ResNet's cut took 60 to 78 cor
 The test is weak where the order is lost or mixed, as after an `EmbeddingBag` or a GRU's last state (0 to 9%), and for flattened images that are not square.
 Orthogonal matching pursuit found all words of such a bag, 10 of 500 at a width of 128. Those results print as inconclusive. With few held-out values, chance raises the figure.
 
-**Test.** `tests/tuning/test_reconstruction.py`. On the inputs of its seeded layout test, which requires 0.8, release 0.4.0 gives 0.15 to 0.52.
+**Test.** `tests/planning/test_reconstruction.py`. On the inputs of its seeded layout test, which requires 0.8, release 0.4.0 gives 0.15 to 0.52.

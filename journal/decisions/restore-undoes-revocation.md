@@ -33,7 +33,7 @@ What the first design missed:
 
 Removed replicas and an earlier CA return only with restored *bundles*, which no state can contradict. The procedure ends with a new CA in that case.
 
-**Tests.** tests/coordinator/test_certificates.py reports random histories in random order. tests/deployment/test_restore.py restores 1 and 3 real replicas,
+**Tests.** tests/replica/coordinator/test_certificates.py reports random histories in random order. tests/deployment/test_restore.py restores 1 and 3 real replicas,
 once for each kind of copy. **Cost.** None without revocations; otherwise about 30 bytes each, and one signature, in every `Hello`.
 
 ## Readmissions

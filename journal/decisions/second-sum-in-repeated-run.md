@@ -36,4 +36,4 @@ Two more ways to the same leak appeared on the way.
 
 Not covered: the ledger, the operator's file and the client's records are all lost; and a pool so small that a window holds all of it in any order.
 
-**Tests.** tests/coordinator/test_sample_orders.py, whose random histories fail with 0.4.0, and tests/deployment/test_restore.py.
+**Tests.** tests/replica/coordinator/test_sample_orders.py, whose random histories fail with 0.4.0, and tests/deployment/test_restore.py.

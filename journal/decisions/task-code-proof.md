@@ -54,4 +54,4 @@ line feed, and tokens inside an f-string are ignored. Of 20,000 generated files 
   So it joins without a worker, and the gateway accepts nothing else from it.
 - The proof seemed to replace the fingerprint of the client half. It replaces only the hash of the `forward` methods: equal code can read a layer's argument from the environment.
 
-**Tests.** tests/training/test_task_files.py, tests/deployment/test_task_versions.py.
+**Tests.** tests/model/test_task_files.py, tests/deployment/test_task_versions.py.
