@@ -19,7 +19,7 @@ Accepting a condition on any parameter then paused more ordinary Tasks, as anoth
 So the flow now omits an attribute that is assigned before each of its reads, a builtin or library function that shares a name with a helper's member, and an assignment to an entry of a dict literal that the caller passes.
 
 **Limit.** A write under any other condition looks like a cache or a log, and stays unwatched. The flow is by names, so a logged attribute that shares its name with one that the output reads is watched too.
-So is a scratch attribute that one method assigns and another reads, and a value that decides how a logger changes a dict in a caller's variable. These pause the run.
+So is a scratch attribute that a hook, a property or another object reads, and a value that decides how a logger changes a dict that its caller reads again. These pause the run: xfails in tests/known_issues/test_trainer_limits.py.
 
 **Test.** tests/replica/trainer/test_shared_methods.py, tests/model/test_value_flow.py.
 
@@ -28,5 +28,6 @@ So is a scratch attribute that one method assigns and another reads, and a value
 **A regression of the narrower rule.** An attribute that each reader assigns first counted as scratch, even if other state was derived from it (`value_derived_from_stored_step_hides_schedule`, by an independent test).
 It no longer does: `DerivedHistory`. That test also saw nine variants that 0.5.0 misses too, such as `if step is None: step = self.step` before `self.step = step`.
 
-**Open, a regression of that.** A statistic of a scratch attribute now pauses the run, although nothing reads it (`scratch_value_with_statistic_pauses_run`, by an independent test).
-No fix was tried. The pause names its cause, and the bug that it replaced was silent.
+**A regression of that.** A statistic of a scratch attribute then paused the run, although nothing read it (`scratch_value_with_statistic_pauses_run`, by an independent test).
+The flow now starts at those derived attributes that are not scratch themselves: `ScratchWithStatistic`.
+An assignment in every calling method also counts (`ScratchInOtherMethod`), and a local dict that only the logger reads equals a literal (`VariableRoundingLogger`).

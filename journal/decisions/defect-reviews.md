@@ -109,8 +109,8 @@ at 3219e548, dropped no sample and passed their audits. Each three had equal bat
 | `failover_restores_position_of_sequential_reader` | fixed, by undoing the restore of `__getitem__`'s numbers | tests/replica/trainer/test_late_state.py; journal/bugs/failover-empties-dataset-subclass.md |
 | `failover_restores_file_position_without_seek` | fixed, by the same undoing | The same test and journal file |
 | State that a server-side `__getitem__` changes (`getitem_counter`, `failover_resets_getitem_counter`) | open again, after two failed attempts | Five strict xfails in test_late_state.py; the same journal file |
-| `shared_scratch_value_under_flag_pauses_run` | fixed for both cases; open if another method or a hook reads the attribute | tests/replica/trainer/test_shared_methods.py; xfail `ScratchInOtherMethod`; journal/bugs/shared-method-hides-changed-value.md |
-| `shared_meter_with_builtin_name_pauses_run` | fixed for its three cases; open if the logger changes a dict in its caller's variable | The same test and journal file; xfail `VariableRoundingLogger` |
+| `shared_scratch_value_under_flag_pauses_run` | fixed, also with `scratch_value_with_statistic_pauses_run` and a read in a called method; open if a hook, a property or another object reads the attribute | tests/replica/trainer/test_shared_methods.py; xfail `ScratchInProperty`; journal/bugs/shared-method-hides-changed-value.md |
+| `shared_meter_with_builtin_name_pauses_run` | fixed; open if the caller reads the dict again that the logger has changed | The same test and journal file; xfail `RereadDictLogger` |
 
 ## Samples
 

@@ -59,28 +59,30 @@ def test_write_of_a_shared_method_under_a_condition_on_its_state_pauses_the_run(
         build_run(shared_methods.SharedMethodTask, schedule="MonotonicSchedule").train_windows()
 
 
-class ScratchInOtherMethod(shared_methods.Schedule):
-    def compute_ratio(self, step):
-        return self.step / step
+class ScratchInProperty(shared_methods.Schedule):
+    @property
+    def last_step(self):
+        return self.step
 
     def get_factor(self, step=1):
         if step:
             self.step = step
-            return self.compute_ratio(step)
+            return self.last_step / step
         return 1
 
 
-class VariableRoundingLogger(shared_methods.RoundingLogger):
+class RereadDictLogger(shared_methods.RoundingLogger):
     def get_factor(self, step=None):
         if step is not None:
             self.step = step
         metrics = {"norm": 0.5}
         self.round_metrics(metrics)
+        print(metrics)
         return 1
 
 
 @REFUSED
-@pytest.mark.parametrize("helper_class", [ScratchInOtherMethod, VariableRoundingLogger])
+@pytest.mark.parametrize("helper_class", [ScratchInProperty, RereadDictLogger])
 def test_shared_value_that_cannot_change_an_output_is_accepted(monkeypatch, helper_class):
     monkeypatch.setattr(shared_methods, helper_class.__name__, helper_class, raising=False)
     run = build_run(shared_methods.SharedMethodTask, schedule=helper_class.__name__)

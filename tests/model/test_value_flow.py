@@ -50,6 +50,19 @@ class AffectingHelpers:
         self.step = step
         inputs.register_hook(lambda gradient: gradient * self.step)
 
+    def read_derived_attribute(self, inputs, step):
+        if step:
+            self.step = step
+            self.factor = 2 * self.step
+        return inputs * self.factor
+
+    def read_attribute_derived_from_scratch(self, inputs, step):
+        if step:
+            self.step = step
+            self.doubled_step = 2 * self.step
+            self.total += self.doubled_step
+        return inputs * self.total
+
     def scale_entries(self, features):
         for key in features:
             features[key] = features[key] * self.step
@@ -83,6 +96,12 @@ class Logger:
         metrics["step"] = self.step
         return metrics
 
+    def store_step(self, metrics):
+        metrics["value"] = self.step
+
+    def get_step(self):
+        return self.step
+
     def scale_entry(self, features):
         features["inputs"] *= self.step
 
@@ -93,6 +112,28 @@ class AffectingLayers:
         self.logger.log(features)
         return inputs * sum(features.values())
 
+    def pass_stored_dict(self, inputs):
+        self.features = features = {}
+        self.store_step(features)
+        return inputs * sum(self.features.values())
+
+    def pass_parameter(self, features):
+        self.store_step(features)
+
+    def call_getter_after_branch(self, inputs, step):
+        if step:
+            self.step = step
+            print(self.get_step())
+        return inputs * self.get_step()
+
+    def call_getter_of_other_object(self, inputs, step):
+        self.step = step
+        return inputs * self.logger.get_step()
+
+    def register_getter(self, inputs, step):
+        self.step = step
+        inputs.register_hook(self.get_step)
+
     def use_record(self, inputs):
         return inputs * sum(self.logger.log({}).values())
 
@@ -102,6 +143,12 @@ class AffectingLayers:
 
 
 class LoggingLayers:
+    def pass_temporary_dict(self, inputs):
+        metrics = {}
+        metrics["norm"] = inputs.norm().item()
+        self.store_step(metrics)
+        return inputs
+
     def call_library_function_of_same_name(self, inputs):
         self.logger.log({"norm": inputs.norm().item()})
         return torch.log(inputs)
@@ -113,8 +160,6 @@ class LoggingLayers:
 )
 def test_entry_that_a_logger_writes_affects_the_result_only_if_the_layer_can_read_it(layer_class, name):
     layer_code = getattr(layer_class, name).__code__
-    methods = [
-        method for method in (Logger.log, Logger.scale_entry) if method.__name__ in layer_code.co_names
-    ]
+    methods = [vars(Logger)[x] for x in layer_code.co_names if x in vars(Logger)]
     flow = ValueFlow([layer_code, *(method.__code__ for method in methods)])
     assert flow.can_affect_result("step") == (layer_class is AffectingLayers)

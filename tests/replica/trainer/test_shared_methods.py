@@ -227,6 +227,35 @@ class RoundingLogger(Schedule):
         return 1
 
 
+class ScratchInOtherMethod(Schedule):
+    def compute_ratio(self, step):
+        return self.step / step
+
+    def get_factor(self, step=1):
+        if step:
+            self.step = step
+            return self.compute_ratio(step)
+        return 1
+
+
+class VariableRoundingLogger(RoundingLogger):
+    def get_factor(self, step=None):
+        if step is not None:
+            self.step = step
+        metrics = {"norm": 0.5}
+        self.round_metrics(metrics)
+        return 1
+
+
+class ScratchWithStatistic(Schedule):
+    def get_factor(self, step=1):
+        if step:
+            self.step = step
+            self.half_step = self.step / 2
+            return self.step / step
+        return 1
+
+
 class ScaledLayer(nn.Linear):
     def forward(self, inputs):
         return super().forward(inputs) * self.schedule.get_factor()
@@ -288,6 +317,9 @@ def test_write_that_only_the_steps_argument_selects_pauses_the_run(monkeypatch, 
         BuiltinNameMeter,
         RecordLogger,
         RoundingLogger,
+        ScratchInOtherMethod,
+        VariableRoundingLogger,
+        ScratchWithStatistic,
     ],
 )
 def test_cache_or_log_that_a_step_fills_through_a_shared_method_is_accepted(schedule_class):

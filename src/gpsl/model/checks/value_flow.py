@@ -26,6 +26,7 @@ RECEIVER_NAMES = ("self", "cls")
 _DEFERRING_NODE_TYPES = (ast.FunctionDef, ast.Lambda, ast.Yield, ast.YieldFrom)
 """Code with these can run after a step's write, as a gradient hook does."""
 _ENTRY_NAMES = ("forward", "backward")
+_MAX_CALL_DEPTH = 2
 _LIBRARY_NAMES = ("torch", "nn", "F", "np", "numpy")
 _FUNCTION_MODULES = {"torch": torch, "F": torch.nn.functional, "np": np, "numpy": np, "math": math}
 
@@ -106,15 +107,12 @@ class ValueFlow:
 
     def can_affect_result(self, name: str) -> bool:
         """Return whether `name` can reach a result or an argument of the functions that other code calls."""
-        dependents = self.find_dependents([name])
-        written_keys = {
-            key for x in dependents if not _returns_value(x) for key in self._iterate_written_keys(x)
+        writers = (x for x in self.find_dependents([name]) if not _returns_value(x))
+        derived_names = {
+            key for x in writers for key in self._iterate_written_keys(x) if isinstance(key, str)
         }
-        has_derived_state = any(isinstance(key, str) and key not in ("", name) for key in written_keys)
-        readers = self._readers.get(name, ())
-        if not has_derived_state and all(_reads_only_after_assignment(reader, name) for reader in readers):
-            return False
-        for statement in dependents:
+        state_names = [x for x in {name, *derived_names} if not self._is_scratch_attribute(x)]
+        for statement in self.find_dependents(state_names):
             function_name = getattr(statement.function, "name", "<lambda>")
             is_entry = function_name in _ENTRY_NAMES or function_name not in self._readers
             if is_entry and _returns_value(statement):
@@ -131,6 +129,29 @@ class ValueFlow:
                     return True
         return False
 
+    def _is_scratch_attribute(self, name: str) -> bool:
+        """Return whether each read of `name` follows an assignment in the same call."""
+        return all(
+            _reads_only_own_attribute(reader, name) and self._follows_assignment(reader, name)
+            for reader in self._readers.get(name, ())
+        )
+
+    def _follows_assignment(self, statement: Statement, name: str, depth: int = 0) -> bool:
+        """Return whether the method of `statement`, or each of its callers, first assigns `self.<name>`."""
+        function = statement.function
+        if any(isinstance(x, _DEFERRING_NODE_TYPES) for x in list(ast.walk(function))[1:]):
+            return False
+        if _has_preceding_assignment(statement, f"self.{name}"):
+            return True
+        if not isinstance(function, ast.FunctionDef) or function.decorator_list or depth == _MAX_CALL_DEPTH:
+            return False
+        is_called_implicitly = function.name in _ENTRY_NAMES or function.name.endswith("__")
+        callers = () if is_called_implicitly else self._readers.get(function.name, ())
+        return bool(callers) and all(
+            _only_calls_own_method(x, function.name) and self._follows_assignment(x, name, depth + 1)
+            for x in callers
+        )
+
     def _is_entry_of_dict_literal(self, node: ast.expr, function: Function) -> bool:
         """Return whether `node` is `parameter[key]`, and all calls pass only dict literals and constants."""
         name, owner = getattr(function, "name", ""), getattr(node, "value", None)
@@ -139,9 +160,9 @@ class ValueFlow:
         variables = (x for x in ast.walk(function) if isinstance(x, ast.Name) and x.id == owner.id)
         if any(isinstance(x.ctx, ast.Store) for x in variables):
             return False
-        nodes = [x for reader in self._readers.get(name, ()) for x in reader.list_nodes()]
-        callees = {x.func for x in nodes if isinstance(x, ast.Call) and _passes_only_literals(x)}
-        references = {x for x in nodes if get_name(x) == name}
+        readers = self._readers.get(name, ())
+        callees = {x.func for r in readers for x in r.list_calls() if _passes_only_literals(x, r.function)}
+        references = {x for reader in readers for x in reader.list_nodes() if get_name(x) == name}
         return bool(references) and references <= callees
 
     def _list_read_keys(self, nodes: Iterable[ast.AST], function: Function) -> set[Key]:
@@ -250,19 +271,29 @@ def _returns_value(statement: Statement) -> bool:
     return any(isinstance(node, ast.Return | ast.Yield | ast.YieldFrom) for node in statement.list_nodes())
 
 
-def _reads_only_after_assignment(reader: Statement, name: str) -> bool:
-    """Return whether `reader` reads `name` only as `self.<name>`, which each path to it has assigned."""
-    path, nodes = f"self.{name}", list(ast.walk(reader.function))
-    uses = (
-        x
-        for x in reader.list_nodes()
-        if get_name(x) == name or (isinstance(x, ast.Constant) and x.value == name)
+def _reads_only_own_attribute(reader: Statement, name: str) -> bool:
+    """Return whether `reader` uses `name` only as `self.<name>`, or as a local variable."""
+    paths = {f"self.{name}", name} if name in _list_local_names(reader.function) else {f"self.{name}"}
+    return all(ast.unparse(x) in paths for x in _list_references(reader, name))
+
+
+def _only_calls_own_method(caller: Statement, name: str) -> bool:
+    """Return whether `caller` uses `name` only as `self.<name>(...)`, outside a generator expression."""
+    callees = {x.func for x in caller.list_calls() if ast.unparse(x.func) == f"self.{name}"}
+    is_deferred = any(isinstance(x, ast.GeneratorExp) for x in caller.list_nodes())
+    return not is_deferred and callees.issuperset(_list_references(caller, name))
+
+
+def _list_references(statement: Statement, name: str) -> list[ast.AST]:
+    nodes = statement.list_nodes()
+    return [x for x in nodes if get_name(x) == name or (isinstance(x, ast.Constant) and x.value == name)]
+
+
+def _has_preceding_assignment(reader: Statement, path: str) -> bool:
+    """Return whether each path through its function assigns `path` before it reaches `reader`."""
+    blocks = (
+        getattr(node, field, None) for node in ast.walk(reader.function) for field in ("body", "orelse")
     )
-    paths = {path, name} if name in _list_local_names(reader.function) else {path}
-    is_deferred = any(isinstance(x, _DEFERRING_NODE_TYPES) for x in nodes[1:])
-    if is_deferred or any(ast.unparse(x) not in paths for x in uses):
-        return False
-    blocks = (getattr(node, field, None) for node in nodes for field in ("body", "orelse"))
     return any(
         reader.node in ast.walk(successor)
         for block in blocks
@@ -273,9 +304,22 @@ def _reads_only_after_assignment(reader: Statement, name: str) -> bool:
     )
 
 
-def _passes_only_literals(call: ast.Call) -> bool:
+def _passes_only_literals(call: ast.Call, caller: Function) -> bool:
     arguments = [*call.args, *(x.value if x.arg else x for x in call.keywords)]
-    return all(isinstance(x, ast.Dict | ast.Constant) for x in arguments)
+    return all(isinstance(x, ast.Dict | ast.Constant) or _is_temporary_dict(x, caller) for x in arguments)
+
+
+def _is_temporary_dict(argument: ast.AST, function: Function) -> bool:
+    """Return whether `argument` is the only read of a local variable that holds a dict literal."""
+    if not isinstance(argument, ast.Name) or argument.id in list_parameter_names(function):
+        return False
+    writes = set[ast.AST]()
+    for node in ast.walk(function):
+        match node:
+            case ast.Assign([ast.Name() as variable], ast.Dict()) | ast.Assign([ast.Subscript(variable)]):
+                writes.add(variable)
+    uses = {x for x in ast.walk(function) if isinstance(x, ast.Name) and x.id == argument.id}
+    return argument.id in _list_local_names(function) and uses - writes == {argument}
 
 
 def _has_one_result(function: Function) -> bool:
