@@ -311,7 +311,7 @@ at 3219e548, dropped no sample and passed their audits. Each three had equal bat
 | corrupt_file_keeps_ended_burst_accepted | fixed, unless the other corrupt files number half of the burst | bugs/accepted-burst-holds-run-again |
 | An outage above 20 s that resembles accepted samples is dropped | open | A report does not identify all samples of a burst. `test_outage_of_a_minute_within_the_accepted_count_drops_no_sample` (xfail). |
 | second_restore_readmits_revoked_client | fixed | bugs/second-restore-readmits-revoked-client |
-| One report with a revocation and another history's earlier readmission admits the client | open | The same file; an xfail case of its test |
+| One report with a revocation and another history's earlier readmission admits the client | fixed, also if the readmission arrives first | The same file; `test_readmission_of_another_history_does_not_undo_a_restored_revocation` |
 | failover_stops_upload_at_accepted_burst | fixed | bugs/short-retry-stops-uploads |
 | added_sample_retries_each_accepted_range | fixed, at about 20 s for each epoch with shifted ranges | bugs/short-retry-stops-uploads |
 | corrupt_files_excuse_outage_of_ended_burst | open | bugs/corrupt-files-excuse-ended-burst |

@@ -12,6 +12,7 @@ import numpy as np
 
 from gpsl.ledger import commands
 from gpsl.ledger.epoch_loss import EpochLoss
+from gpsl.ledger.revocation_order import find_unordered_serials
 from gpsl.ledger.run_state import Checkpoint, Effects, RunState
 from gpsl.ledger.transitions import apply_run_command
 from gpsl.settings import RunSettings
@@ -120,7 +121,8 @@ class ClusterState(msgspec.Struct):
                 entry = self.clients[command.client]
                 former_digest = b"" if entry.serials else entry.revocation_digest
                 entry.revocation_digest = _hash_entry(former_digest + payload)
-                self._revoke_serials(command.client, entry.serials, payload)
+                last_serials = [entry.last_serial] if command.is_always_listed and entry.last_serial else []
+                self._revoke_serials(command.client, entry.serials or last_serials, payload)
             case commands.StartRun():
                 return self._start_run(command)
             case commands.QueueRun():
@@ -225,7 +227,7 @@ class ClusterState(msgspec.Struct):
         ]
 
     def find_opposed_serials(self, lost: list[commands.Revocation]) -> set[int]:
-        """Return the renewals that `lost` voids, because another history has revoked their client."""
+        """Return the certificates that `lost` voids, because another history has revoked their client."""
         merged = ClusterState(revocations=[*self.revocations, *lost])
         valid_serials = {serial for entry in self.clients for serial in entry.serials}
         opposed_serials = merged._list_opposed_serials() - (self._list_opposed_serials() & valid_serials)
@@ -247,7 +249,8 @@ class ClusterState(msgspec.Struct):
     def _list_opposed_serials(self) -> set[int]:
         replacements, unopposed = self.find_replacements(), self._find_unopposed_replacements()
         serials = [serial for serial in unopposed if unopposed[serial] != replacements[serial]]
-        return set(_resolve_serials(serials, replacements)).difference(_resolve_serials(serials, unopposed))
+        renewals = set(_resolve_serials(serials, replacements)) - set(_resolve_serials(serials, unopposed))
+        return renewals | (find_unordered_serials(self.revocations) - replacements.keys())
 
     def _find_unopposed_replacements(self) -> dict[int, list[int]]:
         """Only readmissions replace the certificates of a revoked client, and no other history's renewal."""

@@ -157,17 +157,25 @@ def test_pending_renewal_does_not_undo_a_revocation(history, is_readmitted):
     assert preview == [4] * (is_readmitted and history != "renewed before the backup")
 
 
-@pytest.mark.parametrize(
-    "is_reported_together",
-    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, raises=AssertionError))],
-)
-def test_readmission_of_another_history_does_not_undo_a_restored_revocation(is_reported_together):
-    readmitted = register_client(api.RevokeClient("West"), api.RegisterClients([("West", 3)]))
-    revoked = register_client(api.RegisterClients([("East", 4)]), api.RevokeClient("West"))
-    reports, restored = [revoked.state.revocations, readmitted.state.revocations], register_client()
-    for report in [reports[0] + reports[1]] if is_reported_together else reports:
+@pytest.mark.parametrize("order", ["together", "revocation first", "readmission first"])
+@pytest.mark.parametrize("history", ["revoked", "renewed", "readmitted", "revoked in the backup"])
+def test_readmission_of_another_history_does_not_undo_a_restored_revocation(history, order):
+    revocation, other_request = api.RevokeClient("West"), api.RegisterClients([("East", 4)])
+    backup_requests = [revocation] * (history == "revoked in the backup")
+    requests = {
+        "renewed": [api.RegisterClients([("West", 5)], revokes_others=True), revocation],
+        "readmitted": [revocation, api.RegisterClients([("West", 5)])],
+    }.get(history, [revocation])
+    readmitted = register_client(revocation, api.RegisterClients([("West", 3)])).state.revocations
+    revoked = register_client(*backup_requests, other_request, *requests).state.revocations
+    restored = register_client(*backup_requests)
+    reports = {"together": [revoked + readmitted], "revocation first": [revoked, readmitted]}
+    for report in reports.get(order, [readmitted, revoked]):
         send_event(restored, local.RevocationsReported(report))
     assert restored.state.clients[-1].serials == []
+    restored.send_request(api.RegisterClients([("West", 6)]))
+    send_event(restored, local.RevocationsReported([REVOCATIONS[40]]))
+    assert restored.state.clients[-1].serials == [6]
 
 
 @pytest.mark.parametrize("is_revoked_again", [False, True])

@@ -174,7 +174,7 @@ class History:
                 command = commands.RegisterClients(request.certificates, request_id=request.request_id)
                 is_committed = command in new_commands
             case api.RevokeClient():
-                command = commands.RevokeClient(int(request.name), request_id=request.request_id)
+                command = commands.RevokeClient(int(request.name), True, request_id=request.request_id)
                 is_committed = command in new_commands
             case api.DropClients():
                 clients = set(map(int, request.names))

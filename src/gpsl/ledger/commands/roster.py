@@ -75,3 +75,5 @@ class RevokeCertificates(BaseCommand, frozen=True, tag="RevokeCertificates"):
 
 class RevokeClient(RequestedCommand, frozen=True, tag="RevokeClient"):
     client: int
+    is_always_listed: bool = False
+    """Whether it leaves a `Revocation` for an already revoked client too. False before format 7."""

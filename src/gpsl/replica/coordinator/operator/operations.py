@@ -199,7 +199,8 @@ def _propose_commands(
                     run_leader.membership.offer_return(client)
         case api.RevokeClient():
             (client,) = _find_clients(proposer, [request.name])
-            proposer.propose(commands.RevokeClient(client, request_id=request_id), operator=operator)
+            revocation = commands.RevokeClient(client, is_always_listed=True, request_id=request_id)
+            proposer.propose(revocation, operator=operator)
             if run:
                 _exclude_clients([client], "revoked", operator, proposer, run_leader)
         case api.StopRun() if state.run:  # A finished run could still continue.
