@@ -139,20 +139,18 @@ class DatasetSource:
 
     def load_validation_dataset(self) -> Dataset[Any] | None:
         self.restore_task_datasets()
-        initial_states = self._seed_construction(epoch=0)
-        try:
-            return self._call_load_validation_dataset()
-        finally:
-            self._is_validation_random |= self._encode_states() != initial_states
-            self.is_split_random |= self._is_validation_random
+        return self.snapshots.call_with_retry(self._call_load_validation_dataset)
 
     def call_load_dataset(self, epoch: int, seed_epoch: int) -> tuple[Dataset[Any], bool]:
         """Return the dataset, and whether loading it drew random numbers."""
+        return self.snapshots.call_with_retry(lambda: self._call_load_dataset(epoch, seed_epoch))
+
+    def _call_load_dataset(self, epoch: int, seed_epoch: int) -> tuple[Dataset[Any], bool]:
         task, initial_states = self.engine.task, self._seed_construction(seed_epoch)
         attributes = dict(vars(task))
         self._last_epoch, self.engine.last_loaded_epoch = None, epoch
         self.engine.load_count += 1
-        max_depth = MAX_DEPTH if len(self.engine.client_indices) <= MAX_CLIENTS_FOR_DEEP_SNAPSHOT else 0
+        max_depth = self._get_snapshot_depth()
         with (
             self.report_duration(),
             select_split_rules(self.has_former_split, self.has_indexed_parts, self.context.data_dir),
@@ -170,16 +168,24 @@ class DatasetSource:
         return dataset, self._encode_states() != initial_states
 
     def _call_load_validation_dataset(self) -> Dataset[Any] | None:
+        initial_states = self._seed_construction(epoch=0)
         self._validation_call_count += 1
         try:
             with (
                 self.report_duration(),
                 select_split_rules(self.has_former_split, self.has_indexed_parts, self.context.data_dir),
+                self.snapshots.track_changes(self.engine.task, self._get_snapshot_depth(), is_reverted=False),
                 self.engine.server_values.forbid_changes("load_validation_dataset"),
             ):
                 return self.engine.task.load_validation_dataset(self.context)
         except (SystemExit, asyncio.CancelledError) as error:
             raise convert_base_exception(error) from error
+        finally:
+            self._is_validation_random |= self._encode_states() != initial_states
+            self.is_split_random |= self._is_validation_random
+
+    def _get_snapshot_depth(self) -> int:
+        return MAX_DEPTH if len(self.engine.client_indices) <= MAX_CLIENTS_FOR_DEEP_SNAPSHOT else 0
 
     def open_fingerprints(self, reader: RowReader, is_validation: bool = False) -> RowFingerprints:
         """`reader` has the validation dataset, or the training dataset that was loaded last."""

@@ -507,17 +507,21 @@ class OpenEpochs:
 
 
 def _restore_variables(data: EpochData) -> None:
-    """Restore `data.snapshot`, unless only the last load's variables work, as if that has closed a file."""
+    """Restore `data.snapshot`, unless the last load's variables make more probes readable.
 
-    def has_readable_probe() -> bool:
-        return any(compute_fingerprints(data.loader, [row]) for row in data.initial_fingerprints)
+    That load may have closed an archive or a database. An error may be transient, so it must repeat.
+    """
 
-    snapshots = data.source.snapshots
-    snapshots.restore_snapshot(data.snapshot)
-    if data.snapshot and data.snapshot.changed_keys and not has_readable_probe():
-        snapshots.restore_snapshot(data.source.last_snapshot)
-        if not has_readable_probe():
-            snapshots.restore_snapshot(data.snapshot)
+    def find_readable_rows(snapshot: TaskSnapshot | None) -> set[int]:
+        data.source.snapshots.restore_snapshot(snapshot)
+        return set(compute_fingerprints(data.loader, list(data.initial_fingerprints)))
+
+    if not (data.snapshot and data.snapshot.changed_keys):
+        return
+    if len(readable_rows := find_readable_rows(data.snapshot)) < len(data.initial_fingerprints):
+        last_rows = find_readable_rows(data.source.last_snapshot)
+        if readable_rows | find_readable_rows(data.snapshot) < last_rows:
+            data.source.snapshots.restore_snapshot(data.source.last_snapshot)
 
 
 def _compute_reload_time(started_at: float) -> float:

@@ -1,16 +1,19 @@
 """Restores the variables that a `load_dataset` call has left, such as a table that its dataset reads.
 
-A snapshot has shallow copies of the namespaces, containers and arrays that the Task's own code can reach.
-It restores only the entries that a later call has changed, so other state of the Task stays current.
+A snapshot is an undo log. Before each later call of a dataset method, the client takes shallow copies of the
+namespaces, containers and arrays that the Task's own code can reach, and keeps those that the call changes.
+It restores only the entries that a later load has changed, so other state of the Task stays current.
 """
 
 import collections
 import contextlib
+import io
+import mmap
 import sys
 import types
 import weakref
-from collections.abc import Iterable, Iterator
-from typing import Any
+from collections.abc import Callable, Iterable, Iterator
+from typing import Any, TypeVar
 
 import numpy as np
 import torch
@@ -22,6 +25,8 @@ MAX_SEARCHED_ITEM_COUNT = 1024
 MAX_ARRAY_BYTES = 8 * 2**20
 """For all arrays of one snapshot."""
 _MISSING = object()
+
+T = TypeVar("T")
 
 
 class _EntriesCopy:
@@ -47,6 +52,8 @@ class _EntriesCopy:
 
     def restore_keys(self, keys: set[Any]) -> None:
         owner, entries = self.owner, self.entries
+        if isinstance(entries, dict):
+            keys = {key for key in keys if not _is_closed_file(entries.get(key))}
         if isinstance(owner, list):
             is_resized = len(owner) != len(entries)
             owner[:] = [value if is_resized or i in keys else owner[i] for i, value in enumerate(entries)]
@@ -96,41 +103,21 @@ class _ArrayCopy:
         return self.owner.clone().numpy() if torch.is_tensor(self.owner) else self.owner.copy()
 
 
-class TaskSnapshot:
-    def __init__(self, task: object, max_depth: int = MAX_DEPTH) -> None:
+class _VariableCopies:
+    """Copies all that `task` reaches. It refers to the Task's objects, so it must be short-lived."""
+
+    def __init__(self, task: object, max_depth: int) -> None:
         self._packages = {base.__module__.partition(".")[0] for base in type(task).__mro__}
-        self._copies: dict[int, _EntriesCopy | _ArrayCopy] = {}
+        self.copies: dict[int, _EntriesCopy | _ArrayCopy] = {}
+        """By the id of their owner."""
         self._array_byte_count = 0
-        self.changed_keys: dict[int, set[Any]] = {}
-        """The entries that later loads have changed, by the id of their owner."""
         queue, visited = collections.deque[tuple[Any, int]]([(task, 0)]), {id(task): task}
-        while queue and len(self._copies) < MAX_COPY_COUNT:
+        while queue and len(self.copies) < MAX_COPY_COUNT:
             value, depth = queue.popleft()
             for child in self._copy_value(value, is_task=not depth):
                 if depth < max_depth and id(child) not in visited:
                     visited[id(child)] = child
                     queue.append((child, depth + 1))
-
-    def find_changes(self) -> dict[int, set[Any]]:
-        return {
-            owner_id: keys for owner_id, copy in self._copies.items() if (keys := copy.find_changed_keys())
-        }
-
-    def add_changes(self, changes: dict[int, set[Any]]) -> None:
-        for owner_id in changes.keys() & self._copies.keys():
-            self.changed_keys.setdefault(owner_id, set()).update(changes[owner_id])
-
-    def restore_changes(self) -> None:
-        for owner_id, keys in self.changed_keys.items():
-            self._copies[owner_id].restore_keys(keys)
-
-    def iterate_replaced_values(self, later: "TaskSnapshot") -> Iterator[tuple[Any, Any]]:
-        """Yield each changed entry with its value in `later`. Containers yield their items."""
-        for owner_id, keys in self.changed_keys.items():
-            former, current = self._copies[owner_id], later._copies.get(owner_id)
-            if isinstance(former, _EntriesCopy) and isinstance(current, _EntriesCopy):
-                for key in keys if len(keys) <= MAX_SEARCHED_ITEM_COUNT else ():
-                    yield from _iterate_item_pairs(*former.get_value_pair(current, key), MAX_DEPTH)
 
     def _copy_value(self, value: Any, is_task: bool) -> Iterable[Any]:
         """Return the objects that `value` refers to."""
@@ -156,7 +143,7 @@ class TaskSnapshot:
             is_copied, bases = is_own and bool(value_type.__dictoffset__), (value_type,)
         if not is_copied:
             return ()
-        self._copies[id(value)] = copy = _EntriesCopy(value)
+        self.copies[id(value)] = copy = _EntriesCopy(value)
         if len(entries := copy.entries) > MAX_SEARCHED_ITEM_COUNT:
             return list(bases)
         if isinstance(entries, dict):
@@ -168,7 +155,7 @@ class TaskSnapshot:
     def _copy_array(self, value: Any) -> None:
         with contextlib.suppress(TypeError, RuntimeError):  # NumPy has no view of this tensor.
             if self._array_byte_count + value.nbytes <= MAX_ARRAY_BYTES:
-                self._copies[id(value)] = _ArrayCopy(value)
+                self.copies[id(value)] = _ArrayCopy(value)
                 self._array_byte_count += value.nbytes
 
     def _is_task_module(self, name: object) -> bool:
@@ -180,8 +167,25 @@ class TaskSnapshot:
         return package in self._packages or "-packages" not in path
 
 
+class TaskSnapshot:
+    def __init__(self, task: object, max_depth: int) -> None:
+        self.owner_ids = set(_VariableCopies(task, max_depth).copies)
+        self.copies: dict[int, _EntriesCopy | _ArrayCopy] = {}
+        """Each owner as it was before its first change, by its id."""
+        self.changed_keys: dict[int, set[Any]] = {}
+        """The entries that later loads have changed, by the id of their owner."""
+
+    def iterate_replaced_values(self, later: "TaskSnapshot") -> Iterator[tuple[Any, Any]]:
+        """Yield each restored entry with its value in `later`. Containers yield their items."""
+        for owner_id, keys in self.changed_keys.items():
+            former, current = self.copies[owner_id], later.copies.get(owner_id)
+            if isinstance(former, _EntriesCopy) and isinstance(current, _EntriesCopy):
+                for key in keys if len(keys) <= MAX_SEARCHED_ITEM_COUNT else ():
+                    yield from _iterate_item_pairs(*former.get_value_pair(current, key), MAX_DEPTH)
+
+
 class TaskSnapshots:
-    """Tells the snapshots that are still in use which entries a load has changed."""
+    """Gives the snapshots that are still in use the values that a call has replaced."""
 
     def __init__(self) -> None:
         self._snapshots = weakref.WeakSet[TaskSnapshot]()
@@ -191,22 +195,65 @@ class TaskSnapshots:
         return snapshot
 
     @contextlib.contextmanager
-    def track_changes(self, task: object, max_depth: int) -> Iterator[None]:
-        initial = TaskSnapshot(task, max_depth) if self._snapshots else None
+    def track_changes(self, task: object, max_depth: int, is_reverted: bool = True) -> Iterator[None]:
+        """Without `is_reverted`, an entry is restored only if a load changes it too."""
+        copies = _VariableCopies(task, max_depth).copies if self._snapshots else {}
         try:
             yield
+        except Exception as error:
+            if _is_buffer_in_use(error):
+                _restore_deleted_entries(copies.values())
+            raise
         finally:
-            if initial:
-                self._add_changes(initial.find_changes())
+            while copies:  # The traceback of an error must not keep them.
+                if keys := (copy := copies.popitem()[1]).find_changed_keys():
+                    self._add_change(copy, keys if is_reverted else set())
+
+    def call_with_retry(self, load: Callable[[], T]) -> T:
+        """If `load` cannot resize or close a buffer that a copy may refer to, repeat it without snapshots."""
+        try:
+            return load()
+        except Exception as error:
+            if not (self._snapshots and _is_buffer_in_use(error)):
+                raise
+        while self._snapshots:
+            snapshot = self._snapshots.pop()
+            snapshot.copies, snapshot.changed_keys = {}, {}
+        return load()
 
     def restore_snapshot(self, snapshot: TaskSnapshot | None) -> None:
         if snapshot:
-            snapshot.restore_changes()
-            self._add_changes(snapshot.changed_keys)
+            for owner_id, keys in snapshot.changed_keys.items():
+                copy = snapshot.copies[owner_id]
+                with contextlib.suppress(TypeError, RuntimeError):  # The tensor now requires a gradient.
+                    self._add_change(type(copy)(copy.owner), keys)
+                copy.restore_keys(keys)
 
-    def _add_changes(self, changes: dict[int, set[Any]]) -> None:
+    def _add_change(self, former: _EntriesCopy | _ArrayCopy, keys: set[Any]) -> None:
+        owner_id = id(former.owner)
         for snapshot in self._snapshots:
-            snapshot.add_changes(changes)
+            if owner_id in snapshot.owner_ids:
+                snapshot.copies.setdefault(owner_id, former)
+                if keys:
+                    snapshot.changed_keys.setdefault(owner_id, set()).update(keys)
+
+
+def _is_buffer_in_use(error: Exception) -> bool:
+    return isinstance(error, BufferError) or (isinstance(error, ValueError) and "cannot resize" in str(error))
+
+
+def _restore_deleted_entries(copies: Iterable[_EntriesCopy | _ArrayCopy]) -> None:
+    """The repeated load deletes them again, such as the views of an `mmap` that it closes."""
+    for copy in copies:
+        is_mapping = isinstance(copy, _EntriesCopy) and isinstance(entries := copy.entries, dict)
+        if is_mapping and (keys := entries.keys() - _EntriesCopy(copy.owner).entries.keys()):
+            copy.restore_keys(keys)
+
+
+def _is_closed_file(value: Any) -> bool:
+    with contextlib.suppress(ValueError):  # A detached stream.
+        return issubclass(type(value), io.IOBase | mmap.mmap) and bool(value.closed)
+    return False
 
 
 def _iterate_item_pairs(former: Any, current: Any, max_depth: int) -> Iterator[tuple[Any, Any]]:
