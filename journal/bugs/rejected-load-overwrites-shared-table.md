@@ -12,7 +12,7 @@ Found by an independent test of [the rewrite](repeated-load-guesses-alignment.md
 | `removal_of_added_row_rejects_corrections` | Later corrections bypassed the Task. | The epoch's first table never had the removed row. |
 | `continuation_validates_obsolete_labels` | Evaluations kept obsolete labels. | Only the former instance of the Task repeated its load. |
 
-**Fix.** After a load that opens a labels file, a `TaskSnapshot` takes shallow copies of the attributes, module variables, closures, dicts, lists and small arrays that the Task's code can reach. An epoch that keeps its dataset restores the entries that later loads have changed, for all rows. That also holds without ids after only an added row, and after the validation load of a continuation.
+**Fix.** A load that opens a labels file starts a `TaskSnapshot`, which is an undo log. Each later call of a dataset method first copies the attributes, module variables, closures, dicts, lists and small arrays that the Task's code can reach, and the log keeps the copies that the call has changed. An epoch that keeps its dataset restores the entries that later loads have changed, for all rows. That also holds without ids after only an added row, and after the validation load of a continuation.
 
 Labels are accepted column by column, and copied from several datasets if those agree. An accepted correction in an adopted epoch makes validation load again. The warning counts the copied rows.
 
@@ -21,8 +21,7 @@ Labels are accepted column by column, and copied from several datasets if those 
 | Record each row's target before a load, with a blank image | Not built: a caching wrapper would keep the blank image, and its transforms would run on every row. |
 | Probe more rows | Not built: detection alone costs the epoch. |
 
-**Cost.** Two snapshots for each such load, and one in memory for each open epoch: 8 bytes for each list item, and at most 8 MiB of arrays. The time was not measured.
-A snapshot also keeps the entries that a Task's cache has evicted: 80 images instead of 20 in `snapshot_retains_evicted_cache_entries`.
+**Cost.** Two passes over the Task's variables for each such load, and one for each validation load. Each open epoch keeps the changed containers: 8 bytes for each list item, and the entries that they had. The time was not measured.
 
 **Regressions of the snapshot,** found by an independent test, and tested in tests/client/test_task_snapshot.py:
 
@@ -30,13 +29,14 @@ A snapshot also keeps the entries that a Task's cache has evicted: 80 images ins
 | --- | --- | --- |
 | `snapshot_makes_task_tensor_unresizable` | A client crashed, because `Tensor.numpy` had fixed the size of a tensor that the Task used with `out=`. | The snapshot clones it. |
 | `snapshot_acts_with_constant_labels` | A load that opened one table twice looked like a change. | Equal digests count once. |
-| `snapshot_restores_closed_file` | A closed file was restored, so no sample was readable. | The restoration is undone if only the last load's variables give a readable probe. Only the probes then guard a shared table. |
+| `snapshot_restores_closed_file` | A closed file was restored, so no sample was readable. | The restoration is undone if the last load's variables make more probes readable. Only the probes then guard a shared table. |
+| `snapshot_restores_closed_file_of_one_part` | One readable probe kept the restoration, and the run stalled. | The sets of readable probes are compared. A closed file or `mmap` is never restored, since no probe may read it. |
+| `snapshot_makes_task_array_unresizable` | `ndarray.resize` and `mmap.close` counted the snapshot's reference, and the run stalled. | After that error, the snapshots are discarded and the load is repeated. Only the probes then guard a shared table. A weak reference would not do: `resize` refuses that too. |
+| `snapshot_retains_evicted_cache_entries` | 80 images of a cache of 20 were alive. | The snapshot became an undo log. It had held a copy of every container. |
 
 **Open.** Each has a README line.
 
 - A table in a file, in a library's object that is changed in place, or in a larger array that is overwritten, is not restored. Above 16 simulated clients, only attributes are. Only the probes guard these. An `xfail` test shows the file.
-- `snapshot_restores_closed_file_of_one_part`, a regression: one readable probe keeps the restoration. No fix was tried; comparing the sets of readable probes should do.
-- `snapshot_makes_task_array_unresizable`, a regression: `ndarray.resize` counts the snapshot's reference, and so does closing an `mmap`. No fix was tried.
 - `caching_wrapper_misses_corrections`: a cached row does not show its image. It has a script and an `xfail` test.
 - After a continuation, a rejected correction does not reach the stored validation split. It has an `xfail` test.
 
