@@ -12,7 +12,7 @@ A restore empties a cache that holds a result of a discarded step.
 **Rejected.** Restoring the results would copy every constant table with each commit, and a bounded cache has no interface for it.
 Calling the function again to compare would repeat its side effects in the instance that trains.
 
-**Limit.** The pause comes only after a failover, when the result is already lost. A later in-place change of anything but a tensor, and a cache of over 128 results, are not compared.
+**Limit.** The pause comes only after a failover, when the result is already lost. A later in-place change of anything but a tensor or a small NumPy array, and the results after the first 128, are not compared.
 
 **Test.** tests/model/test_indirect_state.py.
 
@@ -25,3 +25,11 @@ A result is now hashed again when one of its tensors has another version. Test: 
 
 That paused a new leader for a counter that is only logged, as an independent test found (`cached_log_counter_pauses_after_failover`).
 A result is no longer compared if every statement that depends on it is its own update, a local assignment or a log call.
+
+## NumPy arrays and large caches
+
+Found by a review of the known issues. A NumPy array has no version, and a cache that one window filled with over 128 results got no checksum at all.
+Each save now takes a CRC of a result's NumPy arrays if they total at most 64 KiB. A cache that outgrows 128 results is listed once more, and 128 of them keep their checksums.
+Test: tests/replica/trainer/test_late_state.py. Cost: a CRC of at most 8 MiB for each function and save.
+
+Larger arrays and further results stay open. Both would add work to every save that grows with the cache, mostly for constant tables.

@@ -8,7 +8,9 @@ No case. Found by a review of the code that runs a Task on invented data.
 
 **Fix.** Another instance takes that step, and the instance that trains takes over its files.
 
-**Limit.** An object that refers to its own instance, such as a logger that holds the Task, cannot be taken over. Then the instance that trains still takes the step. A library's global state sees the step in either case.
+An attribute of such an object that is the other instance or one of its layers gets the counterpart in the instance that trains. A review of the known issues found that gap.
+
+**Limit.** An object that refers to its own instance in another way, such as a closure or a bound method, cannot be taken over. Then the instance that trains still takes the step, and its restore follows. A library's global state sees the step in either case.
 
 **Test.** tests/replica/trainer/test_instances.py.
 

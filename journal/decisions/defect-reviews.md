@@ -78,8 +78,8 @@ at 3219e548, dropped no sample and passed their audits. Each three had equal bat
 | J2, M8 | open; needs a feature | A computed name, a library or a file is beyond a search by names. Comparing the server-side loss between client and leader needs a new exchange. xfail for a computed name in test_client_limits.py |
 | J4, M9: a library's state that first changes after step 4 | open | No fix was tried. An extension's statics cannot be read, and a Python library's changing globals are mostly caches, which would pause ordinary Tasks. xfail `LibraryStateTask` |
 | J4, M12: a model copied at a rate of 0 | fixed | `test_model_that_the_first_step_copies_at_a_rate_of_zero_is_refused`; journal/bugs/lazy-reference-failover.md |
-| A cached result that changes in place | fixed for tensors (the new leader pauses); open for NumPy arrays and over 128 results | test_late_state.py; journal/bugs/failover-empties-functools-cache.md; xfails `ChangedResultTask`, `LargeCacheTask` |
-| A log object that refers to its Task | open | Reproduced; no fix tried. xfail in test_trainer_limits.py |
+| A cached result that changes in place | fixed for tensors, NumPy arrays of up to 64 KiB and the first 128 results (the new leader pauses); open beyond those bounds, which limit the work of a save | test_late_state.py; journal/bugs/failover-empties-functools-cache.md; xfails `ChangedResultTask`, `LargeCacheTask` |
+| A log object that refers to its Task | fixed for an attribute that is the Task or a layer; open for indirect references | `test_instance_that_trains_takes_no_step_on_zeros_for_a_log_that_refers_to_it`; journal/bugs/new-leader-trains-on-zeros.md. A running thread's frame cannot be redirected, and a refusal would stop a valid log. xfail `CallbackLogTask` |
 | The check's instance changes a library or a large array | open | Reproduced; no fix tried. xfail in test_client_limits.py |
 | Simulated clients share large arrays and a builder's filled cache | open | Reproduced; no fix tried. xfails in test_shared_task.py and test_client_limits.py |
 | A stale cache file, a hidden cache, a `PYTHONHASHSEED` of the user | open | Reproduced; no fix tried. xfails in test_client_limits.py |

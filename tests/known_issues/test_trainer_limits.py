@@ -14,9 +14,9 @@ import gpsl
 from gpsl.model.checks import cached_results
 from tests.model.split_models import CUT
 from tests.replica.trainer import test_client_code_changes as split_tasks
+from tests.replica.trainer import test_instances as instances
 from tests.replica.trainer import test_longer_horizon as horizons
 from tests.replica.trainer import test_shared_methods as shared_methods
-from tests.replica.trainer.test_instances import BatchSizeTask
 from tests.replica.trainer.test_trainer import STEP_COUNT, TrainerFailedError, fail_over
 from tests.training.reference import assert_weights_close
 from tests.training.test_late_changes import CountingTask, build_run
@@ -97,12 +97,14 @@ def get_tensor(key):
 
 @functools.cache
 def get_array():
-    return np.zeros(())
+    return np.zeros(cached_results.MAX_WATCHED_ARRAY_BYTES)
 
 
 @functools.cache
 def copy_weight(layer_name, index):
-    return nn.library_state.model[0].weight.detach().clone()
+    return (
+        nn.library_state.model[0].weight.detach().clone() if index == cached_results.MAX_RESULT_COUNT else 0
+    )
 
 
 class LibraryStateTask(CountingTask):
@@ -116,7 +118,7 @@ class ChangedResultTask(CountingTask):
         total = get_array()
         if self.step == 9:
             total += 1
-        return loss * (1 + total.item())
+        return loss * (1 + total[0].item())
 
 
 class LargeCacheTask(CountingTask):
@@ -127,7 +129,7 @@ class LargeCacheTask(CountingTask):
     def change_loss(self, loss):
         nn.library_state.model = self.model
         anchors = [copy_weight("first", index) for index in range(cached_results.MAX_RESULT_COUNT + 1)]
-        return loss + (self.model[0].weight - anchors[0]).square().sum()
+        return loss + (self.model[0].weight - anchors[-1]).square().sum()
 
 
 class CountingSamples(Dataset):
@@ -192,26 +194,19 @@ def test_failover_restores_late_state_or_pauses_the_run(monkeypatch, task_class)
         assert_weights_close(weights, expected, 0)
 
 
-class TaskLog:
-    def __init__(self, task):
-        self.task, self.file = task, open(task.config["path"], "a")  # noqa: SIM115
-
-
-class ReferringLogTask(BatchSizeTask):
-    step_count = 0
-
-    def compute_loss(self, outputs, labels):
-        if self.step_count == 0:
-            self.log = TaskLog(self)
-        self.step_count += 1
-        self.log.file.write("step\n")
-        return super().compute_loss(outputs, labels)
+class CallbackLogTask(instances.ReferringLogTask):
+    def open_log(self):
+        log = super().open_log()
+        log.get_step_count = lambda: self.step_count
+        return log
 
 
 @OTHER_RESULT
-def test_instance_that_trains_takes_no_step_on_zeros_for_a_log_that_refers_to_it(monkeypatch, tmp_path):
+def test_instance_that_trains_takes_no_step_on_zeros_for_a_log_whose_closure_refers_to_it(
+    monkeypatch, tmp_path
+):
     monkeypatch.setattr(nn, "batch_sizes", [], raising=False)
-    run = build_run(ReferringLogTask, path=str(tmp_path / "log"))
+    run = build_run(CallbackLogTask, path=str(tmp_path / "log"))
     run.train_window(run.batches[:2])
     nn.batch_sizes.clear()
     fail_over(run)

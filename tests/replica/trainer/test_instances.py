@@ -234,3 +234,37 @@ def test_new_leader_opens_the_log_of_the_first_step_in_another_instance(monkeypa
     assert id(run.trainer._engine.model.task) not in dict(torch.nn.batch_sizes)
     run.train_window(run.batches[2:3])
     assert path.read_text().endswith("\n3\n")
+
+
+class TaskLog:
+    def __init__(self, task):
+        self.task, self.layer = task, task.network[4]
+        self.file = open(task.config["path"], "a", buffering=1)  # noqa: SIM115
+
+    def write_step(self):
+        self.file.write(f"{self.task.step_count} {self.layer is self.task.network[4]}\n")
+
+
+class ReferringLogTask(BatchSizeTask):
+    step_count = 0
+
+    def open_log(self):
+        return TaskLog(self)
+
+    def compute_loss(self, outputs, labels):
+        if self.step_count == 0:
+            self.log = self.open_log()
+        self.step_count += 1
+        self.log.write_step()
+        return super().compute_loss(outputs, labels)
+
+
+def test_instance_that_trains_takes_no_step_on_zeros_for_a_log_that_refers_to_it(monkeypatch, tmp_path):
+    monkeypatch.setattr(nn, "batch_sizes", [], raising=False)
+    run = start_run(ReferringLogTask, path=str(path := tmp_path / "log"))
+    run.train_window(run.batches[:2])
+    nn.batch_sizes.clear()
+    fail_over(run)
+    assert id(run.trainer._engine.model.task) not in dict(nn.batch_sizes)
+    run.train_window(run.batches[2:3])
+    assert path.read_text().endswith("\n3 True\n")

@@ -63,6 +63,68 @@ def test_cached_tensor_that_steps_write_without_a_change_is_accepted(disturb):
     )
 
 
+@functools.cache
+def get_array(index):
+    return np.full(2, float(index))
+
+
+class CachedArrayTask(CountingTask):
+    def change_loss(self, loss):
+        arrays = [get_array(index) for index in range(self.config["result_count"])]
+        if self.step == self.config["change_step"]:
+            arrays[0] += self.config["increment"]
+        return loss * (1 + arrays[0][0].item())
+
+
+def restart_process_with_empty_array_cache(run):
+    if run.completed_steps == STEP_COUNT - 2:
+        get_array.cache_clear()
+        fail_over(run)
+
+
+def test_cached_array_that_a_later_step_changed_pauses_the_new_leader():
+    get_array.cache_clear()
+    run = build_run(CachedArrayTask, result_count=1, change_step=9, increment=1)
+    with pytest.raises(TrainerFailedError, match="get_array has another result"):
+        run.train_windows(before_window=restart_process_with_empty_array_cache)
+    assert run.completed_steps == STEP_COUNT - 2
+
+
+@pytest.mark.parametrize("disturb", [restart_process_with_empty_array_cache, discard_speculative_window])
+@pytest.mark.parametrize("result_count", [1, 300])
+def test_cached_arrays_that_keep_their_values_are_accepted(disturb, result_count):
+    get_array.cache_clear()
+    first, second = (
+        build_run(CachedArrayTask, result_count=result_count, change_step=9, increment=0) for _ in range(2)
+    )
+    assert_weights_close(first.train_windows(before_window=disturb), second.train_windows(), 0)
+
+
+class LargeCacheTask(CountingTask):
+    def build_server_model(self):
+        self.model = super().build_server_model()
+        return self.model
+
+    @functools.cache  # noqa: B019
+    def copy_weight(self, index):
+        return self.model[0].weight.detach().clone()
+
+    def change_loss(self, loss):
+        if self.step < 6:
+            return loss
+        anchors = [self.copy_weight(index) for index in range(300)]
+        return loss + (self.model[0].weight - anchors[0]).square().sum()
+
+
+def test_cache_that_one_step_fills_with_many_weights_pauses_the_new_leader():
+    run = build_run(LargeCacheTask)
+    run.train_window(run.batches[:8])
+    LargeCacheTask.copy_weight.cache_clear()
+    fail_over(run)
+    with pytest.raises(TrainerFailedError, match="copy_weight has another result"):
+        run.train_window(run.batches[8:9])
+
+
 class CyclingSamples(Dataset):
     def __init__(self):
         self.values, self.offset = torch.arange(1.0, 6.0), 0

@@ -6,6 +6,7 @@ has a checksum of each result that a step has cached, and the new leader compare
 
 import functools
 import hashlib
+import zlib
 from collections.abc import Iterator, Sequence
 from typing import Any, NamedTuple
 
@@ -24,12 +25,15 @@ from gpsl.model.state.attributes import try_encode
 from gpsl.model.state.namespaces import is_plain_data
 
 MAX_RESULT_COUNT = 128
-"""Of one function. A larger cache is not listed, because that would slow every step."""
+"""Of one function. A larger cache is listed only once, because a listing would slow every step."""
+MAX_WATCHED_ARRAY_BYTES = 2**16
+"""Of one result. A NumPy array has no version counter, so each save reads its content."""
 TREE_KEY = "cached_results"
 _PROCESS_NAMES = frozenset({"time", "time_ns", "monotonic", "perf_counter", "getpid", "fileno"})
 """A function that calls one of these serves a log, and has another result in each process."""
 _ARGUMENT_TYPES = (int, float, str, bytes, type(None), type, torch.dtype, torch.device, np.generic)
 
+_Array = torch.Tensor | np.ndarray
 _Checksums = dict[str, bytes]
 """By a description of the arguments."""
 
@@ -47,15 +51,17 @@ class _Cache:
         self.initial_keys = set(list_cached_results(function))
         """Every process has these, from the Task's constructor and model builders."""
         self.statistics: object = None
+        self.was_large = False
+        """Whether it had more than `MAX_RESULT_COUNT` results at the last save."""
         self.results: dict[object, tuple[object, str | None]] = {}
         """By key, each result of the last save, with its key in `checksums` if it has one."""
         self.checksums: _Checksums = {}
-        self.versions: dict[object, list[tuple[torch.Tensor, int]]] = {}
-        """By key, the tensors of each hashed result, with their versions at that time."""
+        self.versions: dict[object, list[tuple[_Array, int]]] = {}
+        """By key, the arrays of each hashed result, with their versions at that time."""
 
     def discard_changed_hashes(self) -> bool:
         """Mark each result that a step has changed in place as unhashed. Return whether there was one."""
-        keys = [key for key, pairs in self.versions.items() if any(x._version != v for x, v in pairs)]
+        keys = [key for key, pairs in self.versions.items() if any(_read_version(x) != v for x, v in pairs)]
         for key in keys:
             self.results[key] = self.results[key][0], None
             del self.versions[key]
@@ -76,7 +82,7 @@ class CachedResults:
         """Empty each cache that has a result of a discarded step, or of another instance."""
         for name, cache in self._caches.items():
             cache.checksums = dict(tree.get(TREE_KEY, {}).get(name, {}))
-            cache.statistics, cache.results, cache.versions = None, {}, {}
+            cache.statistics, cache.results, cache.versions, cache.was_large = None, {}, {}, False
             results = self._list_late_results(cache)
             if any(cache.checksums.get(x.call) != x.checksum for x in self._hash_results(results)):
                 cache.function.cache_clear()
@@ -88,14 +94,16 @@ class CachedResults:
         for cache in self._caches.values():
             statistics = cache.function.cache_info()
             is_changed = cache.discard_changed_hashes() or cache.statistics != statistics[1:]
-            if (is_changed or self._has_clearing_code) and statistics.currsize <= MAX_RESULT_COUNT:
+            is_large = statistics.currsize > MAX_RESULT_COUNT
+            if (is_changed or self._has_clearing_code) and not (is_large and cache.was_large):
                 self._update_checksums(cache)
-            cache.statistics = statistics[1:]
+            cache.statistics, cache.was_large = statistics[1:], is_large
         checksums = {name: cache.checksums for name, cache in self._caches.items() if cache.checksums}
         return {TREE_KEY: checksums} if checksums else {}
 
     def _update_checksums(self, cache: _Cache) -> None:
         previous, results = cache.results, self._list_late_results(cache)
+        results = dict(sorted(results.items(), key=lambda item: item[0] not in previous)[:MAX_RESULT_COUNT])
         kept = {key: entry for key, entry in previous.items() if results.get(key, cache) is entry[0]}
         for key in previous.keys() - kept.keys():
             cache.checksums.pop(previous[key][1] or "", None)
@@ -114,8 +122,7 @@ class CachedResults:
             if is_stable or key in kept:  # A result that each step discards is no state.
                 cache.results[key] = unhashed[key], call
                 cache.checksums[call] = checksum
-                tensors = (x for x in numbers if isinstance(x, torch.Tensor) and not x.is_inference())
-                cache.versions[key] = [(x, x._version) for x in tensors]
+                cache.versions[key] = [(x, _read_version(x)) for x in _select_watched_arrays(numbers)]
 
     def _list_late_results(self, cache: _Cache) -> dict[object, object]:
         results = list_cached_results(cache.function).items()
@@ -155,6 +162,17 @@ class CachedResults:
         tensors = (x for half in self._halves for x in (*half.parameters(), *half.buffers()))
         storages = {x.untyped_storage() for x in tensors if is_plain_data(x)}
         return [x for x in arrays if not (torch.is_tensor(x) and x.untyped_storage() in storages)]
+
+
+def _select_watched_arrays(numbers: list[object]) -> list[_Array]:
+    tensors = [x for x in numbers if isinstance(x, torch.Tensor) and not x.is_inference()]
+    arrays = [x for x in numbers if isinstance(x, np.ndarray)]
+    return [*tensors, *(arrays if sum(x.nbytes for x in arrays) <= MAX_WATCHED_ARRAY_BYTES else ())]
+
+
+def _read_version(array: _Array) -> int:
+    """Return a number that an in-place change of `array` changes."""
+    return array._version if isinstance(array, torch.Tensor) else zlib.crc32(array.tobytes())
 
 
 def _is_user_cache(value: Any, task_class: type) -> bool:
