@@ -148,7 +148,7 @@ class Join(Message, tag="Join"):
     chain_hash: bytes
     masking_key: MaskingKey
     process_id: int = 0
-    """Random for each start of the client. It tells a reconnection from a second host."""
+    """See `gpsl.protocol.process_ids`. It tells a reconnection or a restart from a second host."""
     refusal_age_s: Annotated[float, Meta(ge=0)] | None = None
     """The time since a leader last refused this process in favour of another one."""
     task_files: dict[str, bytes] = msgspec.field(default_factory=dict)
