@@ -12,4 +12,14 @@ Case `frozen_client_keeps_every_dataset`, found by an independent test of the cl
 
 **Cost.** None.
 
-**A lead.** The case failed once at 1cf064d2, on a busy host, with a growth of 16.6 datasets for a limit of 15. Five more runs gave 7.3 to 12.9, and five at 467c9783 gave 6.2 to 13.0. Why the growth varies was not traced.
+## The heap also grew
+
+The case then failed once in about ten runs, with a growth of 16.6 datasets for a limit of 15. Weak references showed exactly 4 live datasets in every epoch, but the process grew by 6 to 13 datasets in 40 epochs, and by 16 in 400.
+
+**Cause.** `retain_freed_memory` puts every allocation into glibc's heap, which shrinks only at its end. An aligned allocation needs more than its size, so a new dataset often does not fit where a former one was.
+
+**Fix.** During a dataset method, allocations of at least 32 MiB get their own mappings. The growth is then 4.0 and 3.9 datasets in two runs.
+
+**Cost.** Page faults for those arrays in each load; not measured.
+
+**Test.** `test_large_tensors_of_a_dataset_are_outside_the_retained_heap`.

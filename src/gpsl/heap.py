@@ -1,11 +1,18 @@
 """Options of glibc's allocator. Other allocators keep their defaults. See journal/decisions/data-plane.md."""
 
+import contextlib
 import ctypes
+from collections.abc import Iterator
 
 _M_TRIM_THRESHOLD = -1
+_M_MMAP_THRESHOLD = -3
 _M_MMAP_MAX = -4
 _M_ARENA_MAX = -8
 MAX_RETAINED_BYTES = 2**31 - 1
+MIN_MAPPED_BYTES = 32 * 2**20
+MAX_MAPPING_COUNT = 2**14
+
+_is_retaining = False
 
 
 def retain_freed_memory() -> None:
@@ -13,8 +20,28 @@ def retain_freed_memory() -> None:
 
     Otherwise glibc maps each large tensor anew, and the kernel must allocate and zero its pages.
     """
+    global _is_retaining
+    _is_retaining = True
     _set_allocator_option(_M_MMAP_MAX, 0)
     _set_allocator_option(_M_TRIM_THRESHOLD, MAX_RETAINED_BYTES)
+
+
+@contextlib.contextmanager
+def map_large_allocations() -> Iterator[None]:
+    """Suspend `retain_freed_memory` for the block's allocations of at least `MIN_MAPPED_BYTES`.
+
+    An aligned allocation needs more than its size, so it does not fit in the gap that an equal one has left.
+    Long-lived tensors would thus grow the heap to many times their size.
+    """
+    if not _is_retaining:
+        yield
+        return
+    _set_allocator_option(_M_MMAP_THRESHOLD, MIN_MAPPED_BYTES)
+    _set_allocator_option(_M_MMAP_MAX, MAX_MAPPING_COUNT)
+    try:
+        yield
+    finally:
+        _set_allocator_option(_M_MMAP_MAX, 0)
 
 
 def share_heap_among_threads() -> None:

@@ -1,12 +1,17 @@
 """A client releases the datasets of closed epochs, also if it gets no forward request."""
 
 import gc
+import platform
+import subprocess
+import sys
 import weakref
+from pathlib import Path
 
 import pytest
 import torch
 from torch.utils.data import TensorDataset
 
+from gpsl import heap
 from gpsl.protocol import client_messages as wire
 from tests.cli.image_task import IMAGE_SIZE
 from tests.client.test_worker import start_worker
@@ -30,3 +35,29 @@ def test_only_the_epochs_from_the_one_before_the_current_one_keep_their_datasets
     gc.collect()
     kept_epochs = [epoch for epoch, inputs in references.items() if any(ref() is not None for ref in inputs)]
     assert kept_epochs == list(range(context.epoch - 1, EPOCH_COUNT))
+
+
+def check_dataset_memory(directory):
+    """`retain_freed_memory` cannot be undone, so this needs its own process."""
+
+    def is_in_heap(tensor):
+        lines = [line for line in Path("/proc/self/maps").read_text().splitlines() if line.endswith("[heap]")]
+        ranges = [[int(address, 16) for address in line.split()[0].split("-")] for line in lines]
+        return any(start <= tensor.data_ptr() < stop for start, stop in ranges)
+
+    def load_dataset(_):
+        datasets.append(torch.empty(8 * heap.MIN_MAPPED_BYTES, dtype=torch.uint8))
+        return TensorDataset(torch.ones(4, 1, IMAGE_SIZE, IMAGE_SIZE), torch.zeros(4, dtype=torch.int64))
+
+    datasets = []
+    heap.retain_freed_memory()
+    worker = start_worker(Path(directory), 1, load_dataset=load_dataset)
+    worker.take_inventory(wire.InventoryRequest(0, 0, None, [], wire.SplitContext(), head_candidate_count=1))
+    assert datasets and not any(map(is_in_heap, datasets))
+    assert is_in_heap(torch.empty_like(datasets[0]))
+
+
+@pytest.mark.skipif(platform.libc_ver()[0] != "glibc", reason="only glibc has these options")
+def test_large_tensors_of_a_dataset_are_outside_the_retained_heap(tmp_path):
+    code = f"import {__name__} as module; module.check_dataset_memory({str(tmp_path)!r})"
+    subprocess.run([sys.executable, "-c", code], cwd=Path(__file__).parents[2], check=True)

@@ -18,6 +18,7 @@ from gpsl.client.datasets.task_snapshot import MAX_DEPTH, TaskSnapshot, TaskSnap
 from gpsl.client.passes.engine import ClientEngine
 from gpsl.data.dicom_patients import track_header_reads
 from gpsl.data.labels_file import LabelsFile, track_labels_files
+from gpsl.heap import map_large_allocations
 from gpsl.model.randomness import encode_generator_states, seed_generators
 from gpsl.model.split_rules import select_split_rules
 from gpsl.model.task import ClientContext, Task
@@ -158,6 +159,7 @@ class DatasetSource:
             self.snapshots.track_changes(task, max_depth),
             self.engine.forbid_weight_changes("load_dataset"),
             self.engine.server_values.forbid_changes("load_dataset"),
+            map_large_allocations(),
         ):
             dataset = task.load_dataset(dataclasses.replace(self.context, epoch=epoch))
         self._last_epoch = epoch
@@ -176,6 +178,7 @@ class DatasetSource:
                 select_split_rules(self.has_former_split, self.has_indexed_parts, self.context.data_dir),
                 self.snapshots.track_changes(self.engine.task, self._get_snapshot_depth(), is_reverted=False),
                 self.engine.server_values.forbid_changes("load_validation_dataset"),
+                map_large_allocations(),
             ):
                 return self.engine.task.load_validation_dataset(self.context)
         except (SystemExit, asyncio.CancelledError) as error:
