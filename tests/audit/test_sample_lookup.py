@@ -10,11 +10,13 @@ from msgspec.structs import replace
 from gpsl.audit.sample_lookup import find_sample_uses, format_lookup
 from gpsl.client.records import write_invalidated_range
 from gpsl.client.worker import ClientWorker
+from gpsl.ledger import commands
 from gpsl.ledger.chain import LINK_BYTES, MAGIC
 from gpsl.ledger.commands import InvalidatedWindowRange, PositionRange, PositionSet
-from gpsl.ledger.state import ClientEntry
+from gpsl.ledger.state import ClientEntry, summarize_run
 from gpsl.protocol import client_messages as wire
 from gpsl.protocol.stored_rows import RowProgress
+from gpsl.replica.coordinator.abandonment import plan_successor
 from gpsl.replica.coordinator.membership.gateway_updates import MembershipFeed
 from gpsl.replica.gateway.core import Gateway
 from gpsl.replica.messages import gateway_messages as local
@@ -320,3 +322,21 @@ def test_superseded_upload_of_the_last_epoch_is_not_reported_as_unused(tmp_path)
     lookup = find_sample_uses(index, tmp_path, tmp_path / "records" / "clinic-0")
     states = {item.state for item in lookup.uploads if item.epoch == 1}
     assert states == {"trained"}
+
+
+@pytest.mark.parametrize("has_returned", [False, True])
+def test_successor_of_a_failed_trial_expects_records_only_of_its_own_members(has_returned):
+    trial, feed = RecordedRun([40, 40], 8, window_steps=1).commit_windows(2), MembershipFeed()
+    trial.depart_client(1)
+    pipeline = replace(trial.pipeline, trial=True)
+    trial.state.initialization = replace(trial.state.initialization, pipeline=pipeline)
+    trial.append(plan_successor(trial.state, "the trial has failed"))
+    successor = trial.cluster.run
+    assert feed.take_update(successor).member_clients == []
+    for client in range(1 + has_returned):
+        trial.append(commands.RecordHoldings({client: 40}))
+        assert feed.take_update(successor).member_clients == [client]
+    assert sorted(MembershipFeed().take_update(successor).member_clients) == list(range(1 + has_returned))
+    trial.cluster.past_runs.append(summarize_run(successor))
+    expected = {0: successor.run_id, 1: successor.run_id if has_returned else trial.run_id}
+    assert trial.cluster.find_last_training_runs() == expected

@@ -84,6 +84,8 @@ class RunState(msgspec.Struct):
     timers: commands.RecordTimers = msgspec.field(default_factory=commands.RecordTimers)
     max_sample_counts: dict[int, int] = msgspec.field(default_factory=dict, name="holdings")
     """The largest sample count that each client has reported in this run."""
+    inherited_clients: frozenset[int] = frozenset()
+    """Those of `max_sample_counts` that have reported only to the abandoned run that this one replaces."""
     earlier_max_sample_counts: dict[int, int] = msgspec.field(default_factory=dict, name="earlier_holdings")
     """Each client's largest sample count in the last earlier run that has any. This run's Task may load other
     data."""

@@ -59,6 +59,7 @@ class PastRun(msgspec.Struct, frozen=True):
     has_initial_weights: bool = True
     last_used_windows: dict[int, tuple[int, int]] = {}
     last_used_ranks: dict[int, tuple[int, int]] = {}
+    inherited_clients: frozenset[int] = frozenset()
 
 
 class ClusterState(msgspec.Struct):
@@ -156,7 +157,11 @@ class ClusterState(msgspec.Struct):
         """Return, by client, the id of the last earlier training run that had it as a member."""
         runs = sorted(self.past_runs, key=lambda past: past.first_log_index)
         return {
-            c: past.run_id for past in runs if not past.settings.is_evaluation for c in past.max_sample_counts
+            client: past.run_id
+            for past in runs
+            if not past.settings.is_evaluation
+            for client in past.max_sample_counts
+            if client not in past.inherited_clients
         }
 
     def find_last_uses(self, client: int) -> list[commands.LastUse]:
@@ -322,6 +327,7 @@ class ClusterState(msgspec.Struct):
         run.learning_rate_factor, run.predecessor_build = predecessor.learning_rate_factor, predecessor.build
         for inherited_command in predecessor.membership:
             apply_run_command(run, inherited_command, b"")
+        run.inherited_clients = frozenset(run.max_sample_counts)
         return Effects()
 
     def _reopen_run(self, command: commands.ReopenRun) -> Effects:
@@ -513,6 +519,7 @@ def summarize_run(run: RunState) -> PastRun:
         has_initial_weights=run.initial_weights_digest is not None,
         last_used_windows=dict(run.last_used_windows),
         last_used_ranks=dict(run.last_used_ranks),
+        inherited_clients=run.inherited_clients,
     )
 
 

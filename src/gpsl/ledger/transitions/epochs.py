@@ -15,6 +15,7 @@ def update_max_sample_counts(run: RunState, sample_counts: dict[int, int]) -> No
     run.max_sample_counts |= {
         c: max(count, run.max_sample_counts.get(c, 0)) for c, count in sample_counts.items()
     }
+    run.inherited_clients = run.inherited_clients.difference(sample_counts)
 
 
 def open_epoch(run: RunState, command: commands.OpenEpoch) -> None:

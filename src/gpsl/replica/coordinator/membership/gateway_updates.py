@@ -10,18 +10,21 @@ class MembershipFeed:
     """Each `run` is the committed state, which only gains members and invalidated ranges."""
 
     def __init__(self) -> None:
-        self._member_count = 0
+        self._client_count = 0
+        self._inherited_clients: list[int] = []
         self._range_counts: dict[int, int] = {}
 
     def take_update(self, run: RunState) -> MembershipUpdate:
         """Return the additions since the last call."""
-        new_count = len(run.max_sample_counts) - self._member_count
-        members = list(itertools.islice(reversed(run.max_sample_counts), new_count))
+        new_count = len(run.max_sample_counts) - self._client_count
+        clients = [*self._inherited_clients, *itertools.islice(reversed(run.max_sample_counts), new_count)]
+        members = [client for client in clients if client not in run.inherited_clients]
+        self._inherited_clients = [client for client in clients if client in run.inherited_clients]
         ranges = {
             client: list(entries)
             for client, entries in run.invalidated_ranges.items()
             if len(entries) > self._range_counts.get(client, 0)
         }
-        self._member_count += len(members)
+        self._client_count += new_count
         self._range_counts |= {client: len(entries) for client, entries in ranges.items()}
         return MembershipUpdate(members, ranges)
