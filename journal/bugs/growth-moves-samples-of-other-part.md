@@ -17,6 +17,8 @@ A nested position is a path of indices. It omits the index 0, so that `dataset +
 
 **Limit.** No key is stable under both growth and insertion for all data, and also divides parts with equal ids. Growth has priority. So an insertion moves the later parts that have a position, as in 0.5.0, and `inserted_part_moves_large_ids` is open again: `test_part_that_is_inserted_before_many_others_moves_no_sample` and `test_inserted_part_keeps_the_split_of_the_others` are expected failures.
 Two nested forms count as insertions: `+` on the first part of an outer `ConcatDataset`, and an appended inner image directory with the prefix of a later one.
+`ConcatDataset([a + b, c])` is the same object structure as `a + b + c`, which may have grown from `a + b` or from `a + c`. To keep both splits, `b` and `c` would need the same position, and any number of added parts with equal ids would get one split.
+0.5.0 kept the split of `c` and moved the samples of `a` and `b`.
 
 **Test.** `test_growth_of_parts_with_shared_ids_moves_no_sample`, `test_small_parts_with_equal_ids_have_the_former_split`, `test_lower_ids_in_a_part_with_shared_ids_move_no_sample`, `test_part_that_is_appended_to_an_inner_dataset_moves_no_sample` and `test_parts_that_are_appended_by_addition_have_stable_and_distinct_splits`.
 

@@ -24,5 +24,6 @@ Tests: `test_epoch_after_a_state_loss_does_not_hide_the_earlier_runs` and `test_
 **A run without validation** skipped the comparison, so its summary admitted all new samples (`run_without_validation_hides_lost_runs`, from a second independent test). Such a run now also reads the earlier histories once.
 Test: `test_run_without_validation_does_not_hide_the_earlier_runs`.
 
-**Open lead.** Two histories of a randomized test validated a trained sample. Each had a first inventory that did not commit, samples that then moved to validation, and a state loss.
-`_find_earlier_run_keys` takes the uncommitted version for proof that the earlier histories have been compared. Testing `base.history.kind` instead may fix it; that has not been tried.
+**An uncommitted first inventory.** Two histories of a randomized test validated a trained sample. Each had a first inventory that did not commit, samples that then moved to validation, and a state loss.
+`_find_earlier_run_keys` took the uncommitted version for proof that the earlier histories had been compared. Only a committed one counts now.
+Test: `test_uncommitted_first_inventory_does_not_hide_the_earlier_runs`.

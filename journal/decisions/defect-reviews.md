@@ -231,12 +231,13 @@ at 3219e548, dropped no sample and passed their audits. Each three had equal bat
 | `inserted_part_moves_large_ids` | open again | The cost of the two rows above. An insertion moves the samples of later parts other than `ImageDataset`s, as in 0.5.0. Script, README line and xfail. |
 | `run_without_validation_hides_lost_runs` | fixed | unknown-weights-validate-lost-runs.md; `test_run_without_validation_does_not_hide_the_earlier_runs` |
 | `wrapper_with_integer_column_validates_copies` | fixed | caching-subclass-validates-copies.md; `test_copies_are_skipped_behind_a_wrapper_with_an_integer_column`. Another column of small, distinct integers still looks like a permutation, which the manual states. |
-| `inserted_image_directory_skips_validation` | open | inserted-part-changes-history-keys.md has the recommended design. Script and README line. |
-| `inserted_part_validates_trained_samples` | open | The same. Trained samples are validated. |
-| `inserted_part_skips_all_validation` | open | The same. |
-| `added_datasets_skip_untrained_samples` | open | The same. |
+| `inserted_image_directory_skips_validation` | fixed | inserted-part-changes-history-keys.md; `test_inserted_and_removed_image_directories_skip_no_kept_image` |
+| `inserted_part_validates_trained_samples` | fixed | The same; `test_moved_parts_validate_exactly_their_untrained_samples`. An insertion together with a changed transform is open: README line and xfail. |
+| `inserted_part_skips_all_validation` | open, narrowed | The same. The untrained samples of the moved parts are validated. The other skips follow from `inserted_part_moves_large_ids`. The script stays. |
+| `added_datasets_skip_untrained_samples` | fixed | The same; `test_added_datasets_with_equal_ids_skip_no_sample` |
+| `+` on the first part moves the samples of the later parts | inherent | growth-moves-samples-of-other-part.md. 0.5.0 moved those of the first part instead. README line and xfail. |
 | Three false sentences in docs/reference/validation.md | fixed | Insertion and reordering, nested parts, and wrappers of a caching subclass |
-| Lead: an uncommitted first inventory, samples that move to validation, then a state loss | open, not examined beyond the code | Seeds 1021 and 1039 of an independent randomized test. `_find_earlier_run_keys` (split_store.py:355) counts the uncommitted version as compared. unknown-weights-validate-lost-runs.md names an untried fix. |
+| Lead: an uncommitted first inventory, samples that move to validation, then a state loss | fixed | unknown-weights-validate-lost-runs.md; `test_uncommitted_first_inventory_does_not_hide_the_earlier_runs` |
 
 ## Hangs and waits
 

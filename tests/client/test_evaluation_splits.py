@@ -197,6 +197,18 @@ def test_run_without_validation_does_not_hide_the_earlier_runs(tmp_path, second_
     assert evaluate_weights(clinic, (training, validation)) == expected
 
 
+@pytest.mark.parametrize("has_validation_samples", [False, True])
+def test_uncommitted_first_inventory_does_not_hide_the_earlier_runs(tmp_path, has_validation_samples):
+    clinic = Clinic(tmp_path)
+    clinic.run_epoch(*build_split(100))
+    clinic.start_run()
+    clinic.take_inventory()
+    training, validation = build_split(115)
+    clinic.run_epoch(training, validation if has_validation_samples else NumberedSamples([], True))
+    clinic.replace_host()
+    assert set(evaluate_weights(clinic, (training, validation))) <= set(range(115, 120))
+
+
 def test_validation_samples_of_a_later_epoch_are_compared_with_the_earlier_runs(tmp_path):
     clinic, untrained = Clinic(tmp_path), list(range(100, 400))
     clinic.run_epoch(NumberedSamples(range(40), True), NumberedSamples(untrained, True))

@@ -269,7 +269,7 @@ class SplitStore:
         if gap_ids := self.trained_images.find_gaps(self.list_source_runs(context)):
             training, history = self._load_last_training_dataset(), self.find_history(context)
             keys = self._list_row_keys(training).tolist()
-            if not keys or (history and not history.has_only_grown(self.list_split(training).training)):
+            if not keys or (history and not _has_only_grown(history, self.list_split(training))):
                 return False  # The gaps may have had the digests of the removed samples.
             self.trained_images.replace_gaps(gap_ids, keys)
         if not self.trained_images.lost_keys:
@@ -347,15 +347,17 @@ class SplitStore:
     ) -> frozenset[int] | None:
         """Return `_RunFile.earlier_run_keys`. After a state loss, only the last run's summary is available.
 
-        The earlier histories are read at the first inventory, and at the first with validation samples.
+        The earlier histories are read until the first inventory commits, and one with validation samples.
         If they have other training samples, they are read again for each new validation sample or group.
         """
         keys, lost, known_keys = listing.validation.keys, base.lost_summary, stored.earlier_run_keys
         if known_keys is None:
-            is_current = not len(keys) or any(version.history.kind for version in stored.versions)
+            is_current = bool(base.summary_digests and (base.history.kind or not len(keys)))
         else:
-            has_groups = base.history.has_listed_groups(keys, listing.validation_groups)
-            is_current = has_groups and base.history.has_listed(keys)
+            history = base.history.follow_parts(listing.parts)
+            is_current = history.has_listed_groups(keys, listing.validation_groups) and history.has_listed(
+                keys
+            )
         if stored.versions and is_current:
             return known_keys
         if lost and lost.has_other_training:
@@ -369,7 +371,7 @@ class SplitStore:
                 with contextlib.suppress(StateFileError), self._source.report_duration():
                     other = self._read_file(path.name)
                     for version in () if other.is_evaluation else other.versions[:1]:
-                        history = version.history
+                        history = version.history.follow_parts(listing.parts)
                         digest = hashlib.sha256(
                             history.encoded_trained
                         ).digest()  # Most runs have equal data.
@@ -428,7 +430,10 @@ class SplitStore:
         if summary and summary.run_id.hex() == run_name:
             if summary.run_id not in (self._run_id, self._source.engine.settings.weights_run_id):
                 summary = summary.restrict_to_all_runs()
-            training = listing.training if summary.has_training_keys(listing) else None
+            is_unchanged = summary.has_training_keys(listing) and not summary.has_moved_part(
+                listing, self._salt
+            )
+            training = listing.training if is_unchanged else None
             digests = (_hash_summary(context.summary),)
             version = _Version(SplitHistory.from_unknown_past(training), digests, summary)
         elif run_name != self._run_name and self._read_file(run_name).versions:
@@ -446,13 +451,18 @@ class SplitStore:
         return replace(version, history=history.add_listing(listing, step))
 
     def _add_past_admissions(self, run_name: str, version: _Version, listing: SplitListing) -> SplitHistory:
-        if version.lost_summary:
-            keys = version.lost_summary.find_admitted_keys(listing, self._salt)
+        """The result has the keys of the parts of `listing`."""
+        history = version.history.follow_parts(listing.parts)
+        lost = version.lost_summary
+        if history.has_moved_parts or (lost and lost.has_moved_part(listing, self._salt)):
+            return replace(history, has_moved_parts=True)
+        if lost:
+            keys = lost.find_admitted_keys(listing, self._salt)
         elif former := self._read_former_split(run_name):
             keys = former.find_admitted_keys(self._source, listing)
         else:
-            return version.history
-        return version.history.add_past_admissions(keys)
+            return history
+        return history.add_past_admissions(keys)
 
     def _record_lost_images(self, listing: SplitListing, lineage: Lineage) -> None:
         reader = listing.training_reader
@@ -521,6 +531,10 @@ def _build_origin(stored: _RunFile, previous_names: list[str]) -> RunOrigin:
     return RunOrigin(
         stored.is_evaluation, has_history, stored.source_names, has_inherited, frozenset(previous_names)
     )
+
+
+def _has_only_grown(history: SplitHistory, listing: SplitListing) -> bool:
+    return history.follow_parts(listing.parts).has_only_grown(listing.training)
 
 
 def _hash_summary(summary: bytes) -> bytes:
