@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from gpsl.ledger import commands
 from gpsl.ledger.run_state import RunState
 from gpsl.ledger.transitions import apply_run_command
+from gpsl.ledger.transitions.control import continue_run
 from gpsl.replica.messages.window_buffer import WindowBuffer
 from gpsl.settings import RunSettings
 from tests.ledger.test_row_identity import BUILD
@@ -55,3 +56,15 @@ def test_only_other_code_changes_the_task_of_a_seal(build_fields, is_changed):
     apply_run_command(run, commands.RecordBuild(0, 0, replace(BUILD, **build_fields)), b"")
     assert run.has_changed_task_since(seal) == is_changed
     assert not run.has_changed_task_since(replace(seal, window_index=1))
+
+
+@pytest.mark.parametrize("is_same_window", [False, True])
+def test_rate_change_concerns_only_the_windows_that_were_sealed_before_it(is_same_window):
+    run = seal_run(seal := build_seal())
+    continuation = commands.ContinueRun(b"", 1, None, 10, 0.5, False)
+    continue_run(run, continuation)
+    assert run.has_changed_task_since(seal)
+    if not is_same_window:
+        run.window_count, run.sealed_windows = 1, [seal := replace(seal, window_index=1)]
+    continue_run(run, continuation)
+    assert run.has_changed_task_since(seal) == is_same_window

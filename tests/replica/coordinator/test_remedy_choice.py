@@ -8,6 +8,7 @@ import pytest
 from gpsl.ledger.commands import Allocation, PositionSet
 from gpsl.protocol import client_messages as wire
 from gpsl.protocol import operator_messages as api
+from gpsl.replica.coordinator.membership import sample_reports
 from gpsl.replica.coordinator.membership.sample_reports import SampleReports
 from gpsl.replica.coordinator.membership.sessions import Sessions
 from gpsl.replica.coordinator.operator.operations import _accept_loss
@@ -17,6 +18,7 @@ from gpsl.replica.coordinator.operator.remedies import (
     NO_REMEDY,
     find_remedy,
 )
+from gpsl.replica.messages.gateway_messages import UnreadableResult
 
 
 class Leader:
@@ -170,11 +172,28 @@ def test_short_retry_elapses_without_a_window(accepted_count, report_times, expe
     assert [leader.reports.classify_burst(None, 0, burst, now) for now in report_times] == expected
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="all of a client's dropped samples count")
+@pytest.mark.parametrize(
+    ("burst_drop_count", "is_scattered", "expected_s"), [(0, False, 20), (30, False, 0), (0, True, 0)]
+)
+def test_isolated_corrupt_samples_excuse_no_range(monkeypatch, burst_drop_count, is_scattered, expected_s):
+    monkeypatch.setattr(sample_reports, "check_unreadable_samples", lambda *_: None)
+    leader = Leader(pending_epoch=None, is_evaluation_due=lambda _: False, get_unreadable_counts=dict)
+    leader.reports._changes.seals.is_exposed.return_value = False
+    leader.report_burst(0, 100, 130, is_scattered)
+    leader.reports.end_retries(0, 30)
+    leader.end_epoch(45)
+    for position in range(15):
+        pipeline = Mock(**{"get_window.return_value.get_requested_positions.return_value": [position]})
+        leader.reports.handle_unreadable_samples(pipeline, UnreadableResult(0, 1, 1, [0], "OSError", 0), 0.0)
+    leader.end_epoch(15 + burst_drop_count)
+    assert leader.measure_retry_time(2, 100, 130, is_scattered) == expected_s
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the drops of a client's other bursts count")
 def test_ended_burst_is_retried_beside_other_corrupt_samples():
     leader = Leader()
     leader.report_burst(0, 100, 130)
     leader.reports.end_retries(0, 30)
     leader.end_epoch(45)
-    leader.end_epoch(15)  # None of these is in the burst's range.
+    leader.end_epoch(15)  # These belong to another burst.
     assert not leader.report_burst(1, 100, 130)

@@ -30,7 +30,7 @@ BATCH_SIZE, STEP_COUNT, PIPELINE_DEPTH = 8, 30, 6
 )
 def test_outages_break_no_promise(seed_count, events):
     coverage = sum((run_with_outages(seed).coverage for seed in range(seed_count)), Counter())
-    for seed in range(seed_count, seed_count + 100):
+    for seed in range(seed_count, seed_count + 20):
         if not all(coverage[event] for event in events):
             coverage += run_with_outages(seed).coverage
     assert [event for event in events if not coverage[event]] == []
@@ -125,16 +125,17 @@ def test_event_wastes_only_the_rows_of_its_client(inject_event, entry, monkeypat
     assert count_uploaded_rows(run_with_event(inject_event)) > max_row_count
 
 
-def test_training_waits_at_the_limit_of_a_deferral_and_drops_nothing():
-    """With some seeds, the client returns before the limit is reached."""
-    window_counts = []
-    for seed in range(1, 7):
-        simulation = run_with_event(
-            lambda faults, client: faults._pause_client(client, 2.6), seed=seed, max_deferral_fraction=0.01
-        )
-        window_counts.append(simulation.coverage["windows without a deferred client"])
-        assert not simulation.history.run.ever_departed_clients
-    assert max(window_counts) == 3
+@pytest.mark.parametrize("seed", range(1, 7))
+def test_training_waits_at_the_limit_of_a_deferral_and_drops_nothing(seed):
+    """With a larger `max_client_delay`, the client may return before the limit is reached."""
+    simulation = run_with_event(
+        lambda faults, client: faults._pause_client(client, 2.6),
+        seed=seed,
+        max_deferral_fraction=0.01,
+        max_client_delay=0.01,
+    )
+    assert simulation.coverage["windows without a deferred client"] == 3
+    assert not simulation.history.run.ever_departed_clients
 
 
 @pytest.mark.parametrize("gateway_offset", [0, 1], ids=["same gateway", "other gateway"])

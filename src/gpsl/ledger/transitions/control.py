@@ -26,6 +26,7 @@ def continue_run(run: RunState, command: commands.ContinueRun) -> None:
         run.checkpoints.append(run.latest_checkpoint)
     _begin_rate_change(run)
     settings = command.update_settings(run.settings)
+    run.has_changed_rates &= run.window_count < run.continued_window_limit  # Its seals may have ended.
     if run.sealed_windows:
         run.has_changed_rates |= command.learning_rate_factor != run.learning_rate_factor
         run.has_changed_rates |= command.total_steps != run.total_steps

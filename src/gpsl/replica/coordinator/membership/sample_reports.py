@@ -143,6 +143,8 @@ class SampleReports:
         self._persistent_bursts: dict[int, _PersistentBursts] = defaultdict(_PersistentBursts)
         self._epoch_bursts: dict[tuple[int, int], _PersistentBursts] = defaultdict(_PersistentBursts)
         """By client and epoch, the part of `_persistent_bursts` whose retries have ended in that epoch."""
+        self._isolated_positions: dict[int, dict[int, set[int]]] = {}
+        """By epoch and client, the samples that were dropped outside any burst. It has two epochs."""
         self._upload_failure_times: dict[int, tuple[float, float]] = {}
         """By client, the times of the first and the last recurring burst without a window."""
         self._accepted_samples: dict[int, set[tuple[int, int]]] = defaultdict(set)
@@ -278,6 +280,8 @@ class SampleReports:
             self._membership.timers.record_progress(client)
             self._held.pop((client, window.spec.window), None)  # The drop may wait for a sealed window.
             self.errors |= samples
+            if not event.burst_size:
+                self._record_isolated_samples(client, [position for _, _, position in samples])
 
     def process_errors(self) -> None:
         """A drop affects no trained window, unless the sample was readable before."""
@@ -341,7 +345,7 @@ class SampleReports:
             return False
         bursts, timeout_s = self._persistent_bursts[client], self._timeout_s
         is_known = bursts.contains_burst(event)
-        if is_known and 2 * self._count_previous_drops(client) >= bursts.get_min_sample_count(event):
+        if is_known and self._has_lasted(client, event):
             return False
         accepted_count = self._get_accepted_count(client)
         if is_recurring := is_known or event.burst_size <= accepted_count:
@@ -369,6 +373,20 @@ class SampleReports:
     def _add_burst(self, client: int, burst: Burst) -> None:
         self._persistent_bursts[client].add_burst(burst)
         self._epoch_bursts[client, self._epoch_index].add_burst(burst)
+
+    def _record_isolated_samples(self, client: int, positions: list[int]) -> None:
+        epoch = self._epoch_index
+        self._isolated_positions = {e: self._isolated_positions.get(e, {}) for e in (epoch - 1, epoch)}
+        self._isolated_positions[epoch].setdefault(client, set()).update(positions)
+
+    def _has_lasted(self, client: int, event: Burst) -> bool:
+        """Return whether the previous epoch may have dropped half of the known burst of `event`."""
+        dropped_count = self._count_previous_drops(client)
+        isolated_count = len(self._isolated_positions.get(self._epoch_index - 1, {}).get(client, ()))
+        range_size = sum(stop - start for start, stop in event.burst_ranges)
+        return 2 * dropped_count >= self._persistent_bursts[client].get_min_sample_count(event) and (
+            not range_size or 2 * (dropped_count - isolated_count) >= range_size
+        )
 
     def _count_previous_drops(self, client: int) -> int:
         """Return the number of unreadable or discarded samples of `client` in the previous epoch."""
