@@ -9,8 +9,10 @@ They change no verdict: the clients' records decide that.
 
 **Rejected.** A second request by the command: the first of two overrides ends before any leader exists.
 
-**Cost.** One entry for each distinct loss. If every overridden replica dies between the election and that commit, only the event log has the loss.
+**Cost.** One entry for each distinct loss. If every overridden replica loses its disk before that commit, only the event log has the loss.
 
 **Tests.** tests/replica/coordinator/test_recovery_losses.py, and the end of `test_an_override_discards_proven_steps_only_after_their_confirmation`, on real processes.
 
-**Leads of an independent test.** The entry remains if the missing replica returns and nothing is lost. By reading, a restart of the overridden replica before the commit also drops the entry.
+**A restart before the commit** dropped the entry, as an independent test had read, because the replica kept it only in memory. It is now also in the file `accepted-losses` until it is applied. `test_loss_survives_a_restart_before_its_commit`.
+
+**The entry remains** if the missing replica returns in time and nothing is lost. It states that the operator accepted the loss, which stays true, and it changes no verdict.

@@ -36,6 +36,7 @@ from gpsl.ledger.replica_files import ReplicaFiles
 from gpsl.ledger.state import ClusterState
 from gpsl.memory_files import create_memory_file
 from gpsl.processes import EXIT_HANDLER_TIMEOUT_S, Child, count_usable_cores, read_cpu_time, start_child
+from gpsl.replica.accepted_losses import AcceptedLossFile
 from gpsl.replica.bundle_certificates import load_certificate_tracker
 from gpsl.replica.chain_writer import ChainWriter
 from gpsl.replica.coordinator.core import TICK_INTERVAL_S, Coordinator
@@ -158,6 +159,9 @@ class _ReplicaProcess:
         roster = [(client.name, client.serial) for client in self._bundle.clients]
         certificates = load_certificate_tracker(Path(self._config.bundle_directory))
         self._coordinator = Coordinator(int(self._bundle.identity.name), state, roster, self, certificates)
+        loss_file = AcceptedLossFile(Path(self._config.state_directory))
+        recorder = self._coordinator.operator_requests.recovery_losses
+        recorder.restore_losses(loss_file.read_losses(), loss_file.write_losses)
         self._resume_reading()
         gc.freeze()
         await self._run_timers()

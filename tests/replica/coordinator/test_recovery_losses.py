@@ -8,6 +8,7 @@ from gpsl.consensus import interface as consensus
 from gpsl.ledger import commands
 from gpsl.ledger.state import ClusterState
 from gpsl.protocol import operator_messages as api
+from gpsl.replica.accepted_losses import AcceptedLossFile
 from gpsl.settings import RunSettings
 from tests.consensus.replica_sets import build_set
 from tests.replica.coordinator.test_operator_requests import Replica
@@ -72,3 +73,25 @@ def test_audit_lists_a_loss_before_or_during_the_run(position):
     ]
     result, _ = audit_entries(entries, None)
     assert result.recovery_losses == [str(LOSS)] and str(LOSS) in format_audit(result)
+
+
+def test_loss_survives_a_restart_before_its_commit(tmp_path):
+    def start_replica(*role):
+        replica, file = Replica(*role), AcceptedLossFile(tmp_path)
+        replica.coordinator.operator_requests.recovery_losses.restore_losses(
+            file.read_losses(), file.write_losses
+        )
+        return replica
+
+    assert start_replica("recovering").send_request(api.OverrideRecovery(LOSS.description)) == api.Done()
+    leader = start_replica()
+    for _ in range(2):
+        run_ticks(leader)
+    assert leader.state.recovery_losses == [LOSS] and not list(tmp_path.iterdir())
+
+
+def test_unusable_file_of_losses_prevents_no_override(tmp_path, caplog):
+    (tmp_path / "accepted-losses").mkdir()
+    file = AcceptedLossFile(tmp_path)
+    file.write_losses([LOSS])
+    assert file.read_losses() == [] and caplog.text.count("cannot ") == 2

@@ -4,6 +4,8 @@ No leader exists at an override. So the overridden replica keeps the loss, and p
 it has applied the entry itself.
 """
 
+from collections.abc import Callable
+
 import msgspec
 
 from gpsl.consensus.interface import SendToPeer
@@ -19,16 +21,25 @@ class RecoveryLossRecorder:
         self._state = state
         self._environment = environment
         self._pending_losses: list[RecordRecoveryLoss] = []
+        self._store_losses: Callable[[list[RecordRecoveryLoss]], None] = lambda _: None
+
+    def restore_losses(
+        self, losses: list[RecordRecoveryLoss], store_losses: Callable[[list[RecordRecoveryLoss]], None]
+    ) -> None:
+        """Continue with the pending `losses` of an earlier process. Pass each change to `store_losses`."""
+        self._pending_losses, self._store_losses = losses, store_losses
 
     def add_loss(self, loss: RecordRecoveryLoss) -> None:
         if loss not in self._pending_losses:
             self._pending_losses.append(loss)
+            self._store_losses(self._pending_losses)
 
     def submit_losses(self, proposer: Proposer | None, leader_id: int | None) -> None:
         """Propose the pending losses, or send them to `leader_id` if `proposer` is None."""
-        self._pending_losses = [
-            loss for loss in self._pending_losses if loss not in self._state.recovery_losses
-        ]
+        losses = [loss for loss in self._pending_losses if loss not in self._state.recovery_losses]
+        if losses != self._pending_losses:
+            self._pending_losses = losses
+            self._store_losses(losses)
         for loss in self._pending_losses:
             if proposer and loss not in proposer.proposed.recovery_losses:
                 proposer.propose(loss, operator=loss.operator)
