@@ -149,6 +149,14 @@ def test_outage_of_a_minute_within_the_accepted_count_drops_no_sample():
     assert leader.measure_retry_time(0, 600, 700) > 60
 
 
+def test_short_retry_takes_20_s_with_several_reports_for_each_request():
+    leader, outcomes = Leader(), []
+    leader.run.accepted_unreadable_counts[0] = 30
+    for leader.now in (0.0, 0.1, 10.2, 10.3, 10.4, 20.5):
+        outcomes.append(leader.report_burst(0, 100, 130))
+    assert outcomes == [False] * 5 + [True]
+
+
 def test_one_retry_covers_all_ranges_within_the_accepted_count():
     leader = Leader()
     leader.run.accepted_unreadable_counts[0] = 24

@@ -45,7 +45,7 @@ MAX_COINCIDENTAL_RANGE = 16
 """Among many scattered corrupt samples, this many may be adjacent by chance."""
 
 RECURRING_BURST_TIMEOUT_S = 10.0
-"""For a burst that may be an accepted one. The report after this time, one retry later, is dropped."""
+"""For a burst that may be an accepted one. It is dropped after twice this time."""
 
 MAX_UPLOAD_FAILURE_GAP_S = 60.0
 """Failures of a client's uploads with a longer gap are separate outages."""
@@ -354,7 +354,13 @@ class SampleReports:
             has_timed_out = True  # One retry in an epoch covers all ranges within `accepted_count`.
         elif window:
             held = self._held.get((client, window.spec.window))
-            has_timed_out = held is not None and held.outage_duration_s >= timeout_s
+            has_timed_out = held is not None and (
+                held.outage_duration_s >= self._timeout_s
+                or (  # One retry may cause several reports, as for uploads.
+                    held.outage_duration_s >= timeout_s
+                    and held.outage_duration_s + now - held.reported_at >= 2 * timeout_s
+                )
+            )
         else:
             has_timed_out = is_recurring and self._record_upload_failure(client, now) >= 2 * timeout_s
         if has_timed_out:
