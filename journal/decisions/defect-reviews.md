@@ -20,7 +20,8 @@ at 3219e548, dropped no sample and passed their audits. Each three had equal bat
 | J53, M51: a client that was offline at a run's end | fixed for the lookup | offline-client-misses-final-progress.md |
 | Records from a backup | fixed once the client connects | lookup-trusts-records-from-backup.md |
 | `substitute_draw_spins` | fixed | large-pool-stalls-at-last-step.md |
-| Lead: a merge omits the last file before a loss, or a suffix reorders progress files | not examined | Number 500,000 is exempt from the check for gaps. |
+| Lead: a merge omits the last file before a loss, since number 500,000 is exempt from the check for gaps | ruled out for sample records | The marker of the last used window shows it: `test_merge_without_the_last_file_before_a_loss_makes_the_use_unknown`. By reading, upload records have no such marker, so there the deletion of `lost-records` is trusted. No host knows the last file's number. |
+| Lead: a suffix reorders progress files | not examined | |
 
 ## Loss, security and recovery
 
@@ -318,7 +319,12 @@ at 3219e548, dropped no sample and passed their audits. Each three had equal bat
 | One report with a revocation and another history's earlier readmission admits the client | fixed, also if the readmission arrives first | The same file; `test_readmission_of_another_history_does_not_undo_a_restored_revocation` |
 | failover_stops_upload_at_accepted_burst | fixed | bugs/short-retry-stops-uploads |
 | added_sample_retries_each_accepted_range | fixed, at about 20 s for each epoch with shifted ranges | bugs/short-retry-stops-uploads |
-| corrupt_files_excuse_outage_of_ended_burst | open | bugs/corrupt-files-excuse-ended-burst |
+| corrupt_files_excuse_outage_of_ended_burst | fixed; open if the other corrupt files are a burst too (xfail) | bugs/corrupt-files-excuse-ended-burst |
+| `has_changed_rates` never resets | fixed | bugs/rate-change-marks-later-seals |
+| An accepted recovery loss is lost by a restart before its commit, or remains although nothing was lost | fixed; the second is intended | bugs/accepted-recovery-loss-is-not-on-record |
+| `frozen_client_keeps_every_dataset` failed in one of ten runs | fixed | The heap grew, with 4 live datasets. bugs/frozen-client-kept-every-dataset |
+| `override_reuses_term`, with the `--accept-loss` that the command prints | already fixed | On real processes, the returning replica stays out and names the conflict, and the new run can be exported. |
+| test_outages.py was weaker than in 0.5.0 | fixed | d/weakened-tests.md |
 
 ## Records and second sums
 

@@ -16,3 +16,15 @@ Seeds 70,000,000 to 70,002,999 with `--trials` had no violation.
 parameters. Its variant also has a larger server half.
 
 **Cost.** About 10 s in `make test`, and about 10 minutes of one worker in `make test-slow`.
+
+## The tests of outages
+
+`test_outages.py` had come to search 100 further seeds for its coverage, and to need a deferral's limit in only one of six seeds. The system had not changed:
+
+| | 0.5.0 | 853a9a61 |
+| --- | --- | --- |
+| Seeds of 200 with a window without a deferred client | 35 | 36 |
+| Seeds of 30 in which the paused client is absent until the limit | 16 | 17 |
+| The same, with `max_client_delay = 0.01` instead of 0.15 | 30 | 30 |
+
+The search has 20 seeds again. The test of the limit uses the short delay, keeps its pause and its timeouts, and needs exactly 3 windows in each of six seeds.

@@ -340,3 +340,17 @@ def test_successor_of_a_failed_trial_expects_records_only_of_its_own_members(has
     trial.cluster.past_runs.append(summarize_run(successor))
     expected = {0: successor.run_id, 1: successor.run_id if has_returned else trial.run_id}
     assert trial.cluster.find_last_training_runs() == expected
+
+
+@pytest.mark.parametrize("is_complete", [False, True])
+def test_merge_without_the_last_file_before_a_loss_makes_the_use_unknown(tmp_path, is_complete):
+    run = RecordedRun([32], 8, window_steps=1).commit_windows(2)
+    worker = open_announced_worker(tmp_path, run)
+    worker.record_past_use(wire.PastUse(run.cluster.find_last_uses(0)))
+    worker._records.append_record(*run.commit_windows().records[0][2:])
+    del run.records[0][1 + is_complete :]
+    run.write_files(tmp_path)
+    directory = run.get_run_directory(tmp_path, 0)
+    (directory / "lost-records").unlink()
+    assert (directory / "samples-500000").exists()
+    assert ("use is unknown" in look_up_unused_index(tmp_path)) != is_complete
