@@ -1,5 +1,6 @@
 """Random edits of `labels.csv` give each sample of each kind of dataset its own, current target."""
 
+import contextlib
 import gzip
 import os
 import random
@@ -11,6 +12,7 @@ import torch
 from PIL import Image
 from torch.utils.data import ConcatDataset, Dataset, Subset, random_split
 
+from gpsl.client.datasets.sample_list import SampleListChangedError
 from gpsl.client.prefetch import recheck
 from gpsl.data import ImageDataset, labels_file
 from gpsl.protocol import client_messages as wire
@@ -67,6 +69,13 @@ class Wrapper(Dataset):
     def __getitem__(self, index):
         image, labels = self.images[index]
         return image, labels if self.targets is None else self.targets[index]
+
+
+class CachingWrapper(Wrapper):
+    def __getitem__(self, index):
+        if index not in (samples := vars(self).setdefault("samples", {})):
+            samples[index] = self.images[index]
+        return samples[index]
 
 
 class NumberedImages(ImageDataset):
@@ -415,14 +424,6 @@ def test_table_in_a_file_keeps_the_targets_of_a_redrawn_split(tmp_path):
     assert numbers == list(map(get_number, names))
 
 
-class CachingWrapper(Wrapper):
-    def __getitem__(self, index):
-        if index not in (samples := vars(self).setdefault("samples", {})):
-            samples[index] = self.images[index]
-        return samples[index]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a cached row does not show its image")
 def test_caching_wrapper_takes_corrections_beside_an_added_row(tmp_path):
     clinic = Clinic(tmp_path, 0)
     worker = start_worker(
@@ -432,6 +433,90 @@ def test_caching_wrapper_takes_corrections_beside_an_added_row(tmp_path):
     clinic.labels = dict.fromkeys([*clinic.labels, clinic.spare_names.pop()], 1)
     clinic.write_tables()
     assert all(compute_activations(worker, allocation, i)[1][0] == 1 for i in range(allocation.sample_count))
+
+
+def test_caching_wrapper_keeps_its_samples_through_removed_rows(tmp_path):
+    clinic = Clinic(tmp_path, 0)
+    worker = start_worker(
+        tmp_path, load_dataset=lambda _: CachingWrapper(load_images(tmp_path, "labels.csv"))
+    )
+    names = list_names(worker, allocation := open_epoch(worker, 0), tmp_path)
+    expected_activations = [compute_activations(worker, allocation, i)[0] for i in range(len(names))]
+    for removed_name in names[:3]:
+        del clinic.labels[removed_name]
+        clinic.labels = {name: 1 - label for name, label in clinic.labels.items()}
+        clinic.labels[clinic.spare_names.pop()] = 1
+        clinic.write_tables()
+        for position, name in enumerate(names):
+            activations, targets = compute_activations(worker, allocation, position) or (None, None)
+            assert activations in (None, expected_activations[position])
+            check_targets(clinic, "plain", name, targets)
+
+
+def start_task_with_table_file(tmp_path, positive_row, wrap_dataset, is_indexed_by_path=False):
+    """One image is positive. Return the clinic, the worker, and a path that precedes all listed ones."""
+
+    def load_dataset(_):
+        images = load_images(tmp_path, "labels.csv")
+        keys = images.sample_ids if is_indexed_by_path else list(map(str, range(len(images))))
+        np.savez(tmp_path / "targets.npz", **dict(zip(keys, images.labels.float().numpy(), strict=True)))
+        return wrap_dataset(TableReader(images, lambda: TableFile(keys)))
+
+    class TableFile(list):
+        def __getitem__(self, index):
+            with np.load(tmp_path / "targets.npz") as file:
+                return file[super().__getitem__(index)]
+
+    clinic = Clinic(tmp_path, 0)
+    first_name, *listed_names = sorted(clinic.labels)
+    clinic.labels = {name: int(row == positive_row) for row, name in enumerate(listed_names)}
+    clinic.write_tables()
+    return clinic, start_worker(tmp_path, epochs=2, load_dataset=load_dataset), first_name
+
+
+@pytest.mark.parametrize("positive_row", [10, 20, 30])
+@pytest.mark.parametrize("is_split", [False, True])
+def test_table_in_a_file_shifts_no_rare_target(tmp_path, is_split, positive_row):
+    wrap_dataset = split_randomly if is_split else lambda dataset: dataset
+    clinic, worker, first_name = start_task_with_table_file(tmp_path, positive_row, wrap_dataset)
+    names = list_names(worker, allocation := open_epoch(worker, 0), tmp_path)
+    clinic.labels[first_name] = 0
+    clinic.write_tables()
+    with pytest.raises(SampleListChangedError) if is_split else contextlib.nullcontext():
+        open_epoch(worker, 1, allocation)
+        for position, name in enumerate(names):
+            check_targets(clinic, "plain", name, compute_activations(worker, allocation, position)[1])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="labels.csv does not show which rows to probe")
+def test_table_in_a_file_shifts_no_rare_target_of_another_source(tmp_path):
+    def load_dataset(_):
+        images = load_images(tmp_path, "labels.csv")
+        np.save(
+            tmp_path / "targets.npy", np.float32([[name == positive_name, 0] for name in images.sample_ids])
+        )
+        return split_randomly(TableReader(images, lambda: np.load(tmp_path / "targets.npy")))
+
+    clinic, worker = Clinic(tmp_path, 0), start_worker(tmp_path, epochs=2, load_dataset=load_dataset)
+    first_name, *listed_names = sorted(clinic.labels)
+    clinic.labels, positive_name = dict.fromkeys(listed_names, 0), listed_names[20]
+    clinic.write_tables()
+    names = list_names(worker, allocation := open_epoch(worker, 0), tmp_path)
+    clinic.labels[first_name] = 0
+    clinic.write_tables()
+    with contextlib.suppress(SampleListChangedError):
+        open_epoch(worker, 1, allocation)
+        for position, name in enumerate(names):
+            assert compute_activations(worker, allocation, position)[1][0] == (name == positive_name)
+
+
+def test_correction_of_a_table_that_is_indexed_by_path_keeps_the_epoch(tmp_path):
+    clinic, worker, first_name = start_task_with_table_file(tmp_path, 20, split_randomly, True)
+    names = list_names(worker, allocation := open_epoch(worker, 0), tmp_path)
+    clinic.labels = dict.fromkeys([*clinic.labels, first_name], 0)
+    clinic.write_tables()
+    for position, name in enumerate(names):
+        check_targets(clinic, "plain", name, compute_activations(worker, allocation, position)[1])
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the former split is not saved")

@@ -9,39 +9,25 @@ import contextlib
 import functools
 from collections import defaultdict
 from collections.abc import Iterable, Sequence, Sized
-from typing import Any, NoReturn
+from typing import Any
 
 import numpy as np
 import torch
 from torch.utils.data import ConcatDataset, Dataset, Subset
 
+from gpsl.client.datasets.image_rows import RemovedSamples, infer_sources
 from gpsl.client.datasets.interruption import INTERRUPTION_CHECK
 from gpsl.client.datasets.row_reader import RowReader
 from gpsl.client.datasets.sample_list import MISSING_ROW, SampleList
 from gpsl.client.datasets.sample_search import HASH_BYTES, compute_fingerprints, compute_signature, draw_rows
-from gpsl.data.image_files import UnreadableImageError
 from gpsl.data.labels_file import LabelsFile
-from gpsl.data.sample_tracing import SampleSource, report_source, trace_row
+from gpsl.data.sample_tracing import SampleSource, trace_row
 
 UNTRACED_COMPARED_ROW_COUNT = 256
-"""Without ids and image paths, only the inputs show whether the rows have moved."""
+"""Without ids and traced image paths, only the inputs show whether the rows have moved."""
 
 _RowLabels = tuple[Any, ...]
 """`LabelsFile.get_labels` of a row, followed by its values in `ImageDataset.labels`."""
-
-
-class _RemovedSamples(Dataset[Any]):
-    """Keeps the indices of removed rows occupied in a dataset without ids."""
-
-    def __init__(self, sources: Iterable[SampleSource]) -> None:
-        self._keys = [source[:2] for source in sources]
-
-    def __len__(self) -> int:
-        return len(self._keys)
-
-    def __getitem__(self, index: int) -> NoReturn:
-        report_source(*self._keys[index])
-        raise UnreadableImageError(f"the labels file no longer lists {self._keys[index][1]}")
 
 
 class DatasetMatcher:
@@ -49,6 +35,7 @@ class DatasetMatcher:
         """`first_files` are those of the epoch's first load."""
         self._former, self._current = former, current
         self._first_files = {file.key: file for file in first_files}
+        self._has_inferred_sources = False
 
     def has_all_ids(self, former_list: SampleList, current_list: SampleList) -> bool:
         """Return whether the new dataset lacks only removed rows, and those that a filter by label omits."""
@@ -57,7 +44,7 @@ class DatasetMatcher:
         rows[former_list.get_rows(np.arange(len(ids)))] = current_list.relocate_samples(ids).get_rows(
             np.arange(len(ids))
         )
-        missing = _trace_rows(self._former, np.flatnonzero(rows == MISSING_ROW).tolist())
+        missing = self._find_sources(self._former, np.flatnonzero(rows == MISSING_ROW).tolist())
         return (
             missing is not None
             and len(missing) < len(ids)
@@ -75,9 +62,10 @@ class DatasetMatcher:
                 rows, UNTRACED_COMPARED_ROW_COUNT
             )
             return dataset if has_same_rows else None
+        extra_row_count = UNTRACED_COMPARED_ROW_COUNT if self._has_inferred_sources else 0
         former_keys, current_keys = ([source[:2] for source in sources] for sources in (former, current))
         if former_keys == current_keys:
-            return dataset if self._has_same_inputs(rows) else None
+            return dataset if self._has_same_inputs(rows, extra_row_count) else None
         row_by_key = {key: row for row, key in enumerate(current_keys)}
         has_duplicates = len(row_by_key) < len(current) or len(set(former_keys)) < len(former)
         rows = [row_by_key.get(key, MISSING_ROW) for key in former_keys]
@@ -86,11 +74,11 @@ class DatasetMatcher:
             has_duplicates
             or hasattr(dataset, "load_batch")  # A `Subset` would bypass it.
             or not all(self._is_removed(former[row]) for row in missing_rows)
-            or not self._has_same_inputs(rows)
+            or not self._has_same_inputs(rows, extra_row_count)
         ):
             return None
         if missing_rows:
-            dataset = ConcatDataset([dataset, _RemovedSamples(former[row] for row in missing_rows)])
+            dataset = ConcatDataset([dataset, RemovedSamples(former[row] for row in missing_rows)])
         for row, former_row in enumerate(missing_rows, len(current)):
             rows[former_row] = row
         return Subset(dataset, rows)
@@ -106,17 +94,19 @@ class DatasetMatcher:
         row_count = _copy_dataset_labels(self._former_sources, self._current_sources, set())
         for pair in replaced_values:
             if pair[0] is not pair[1] and all(isinstance(v, Dataset) and isinstance(v, Sized) for v in pair):
-                former, current = (_trace_rows(RowReader(value, self._former.engine)) for value in pair)
+                former, current = (
+                    self._find_sources(RowReader(value, self._former.engine)) for value in pair
+                )
                 row_count += _copy_dataset_labels(former, current, training_labels)
         return row_count
 
     @functools.cached_property
     def _former_sources(self) -> list[SampleSource] | None:
-        return _trace_rows(self._former)
+        return self._find_sources(self._former)
 
     @functools.cached_property
     def _current_sources(self) -> list[SampleSource] | None:
-        return _trace_rows(self._current)
+        return self._find_sources(self._current)
 
     @functools.cached_property
     def _selected_labels(self) -> dict[str, tuple[LabelsFile, set[bytes | None]]]:
@@ -126,6 +116,16 @@ class DatasetMatcher:
             file = source.dataset.get_labels_file()
             selected.setdefault(source.file_key, (file, set()))[1].add(file.get_labels(source.path))
         return selected
+
+    def _find_sources(
+        self, reader: RowReader, rows: Sequence[int] | None = None
+    ) -> list[SampleSource] | None:
+        """A cached row loads no image, so its source follows from the dataset's layers."""
+        rows = range(reader.row_count) if rows is None else rows
+        if (sources := _trace_rows(reader, rows)) is not None:
+            return sources
+        self._has_inferred_sources = True
+        return infer_sources(reader.dataset, rows)
 
     def _is_removed(self, source: SampleSource) -> bool:
         """A row that was added during the epoch is only in the file of its own dataset."""
@@ -152,10 +152,10 @@ class DatasetMatcher:
         return all(value[:HASH_BYTES] == inputs[row] for row, value in current.items())
 
 
-def _trace_rows(reader: RowReader, rows: Iterable[int] | None = None) -> list[SampleSource] | None:
-    """Return None unless each of `rows`, by default all, loads an image of an `ImageDataset`."""
+def _trace_rows(reader: RowReader, rows: Iterable[int]) -> list[SampleSource] | None:
+    """Return None unless each of `rows` loads an image of an `ImageDataset`."""
     sources, check_interruption = [], INTERRUPTION_CHECK.get()
-    for row in range(reader.row_count) if rows is None else rows:
+    for row in rows:
         if check_interruption:
             check_interruption()
         if (source := trace_row(reader.dataset, row)) is None:

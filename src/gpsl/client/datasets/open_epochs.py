@@ -30,6 +30,7 @@ from gpsl.client.datasets.dataset_layers import copy_wrappers, has_row_numbers_a
 from gpsl.client.datasets.dataset_matching import DatasetMatcher
 from gpsl.client.datasets.dataset_parts import DatasetParts, find_dataset_parts
 from gpsl.client.datasets.dataset_source import DatasetSource
+from gpsl.client.datasets.image_rows import infer_sources, select_target_probes
 from gpsl.client.datasets.row_reader import RowReader
 from gpsl.client.datasets.sample_list import (
     MISSING_ROW,
@@ -85,6 +86,8 @@ class EpochData:
     """The digest and the content probes of the allocation that `SampleOrders.check_order` has accepted."""
     initial_fingerprints: dict[int, bytes] = dataclasses.field(default_factory=dict)
     """The fingerprints of a few rows. Empty for a dataset with `has_fixed_order`."""
+    target_probes: dict[int, bytes] = dataclasses.field(default_factory=dict)
+    """The fingerprints of `select_target_probes`, if the load has opened a labels file."""
     call_count: int = 0
     """`DatasetSource.call_count` when the epoch was last selected."""
     needs_load: bool = False
@@ -136,6 +139,16 @@ class EpochData:
     def record_fingerprints(self) -> None:
         if not getattr(self.dataset, "has_fixed_order", False):
             self.initial_fingerprints = compute_signature(self.loader).fingerprints
+            rows = select_target_probes(self.loader.dataset) if self.labels_files else []
+            self.target_probes = compute_fingerprints(self.loader, rows, self.loader.probe_timeout_s)
+
+    def list_changed_target_probes(self) -> list[int]:
+        """Return the rows of `target_probes` that have the same input, and another target."""
+        current = compute_fingerprints(self.loader, list(self.target_probes))
+        changed_inputs = list_changed_inputs(self.target_probes, current)
+        return [
+            row for row in current if current[row] != self.target_probes[row] and row not in changed_inputs
+        ]
 
     def may_be_outdated(self) -> bool:
         return time.monotonic() >= self.reload_at or any(file.has_new_version() for file in self.labels_files)
@@ -219,8 +232,7 @@ class OpenEpochs:
             dataset = data.repeat_load()
         files, has_ids = data.source.labels_files, data.current_list.ids is not None
         digest = hash_tables(files) if files and data.labels_files else data.table_digest
-        needs_comparison = digest != data.table_digest or (has_corrections and data.is_load_rejected)
-        if needs_comparison and (has_ids or has_corrections or self._has_overwritten_targets(data)):
+        if digest != data.table_digest or (has_corrections and data.is_load_rejected):
             data.is_load_rejected = not self._try_replace_dataset(data, dataset)
             data.table_digest = digest
             if data.source is not self.source and not data.is_load_rejected:
@@ -228,7 +240,7 @@ class OpenEpochs:
         elif has_ids and not data.is_load_rejected:
             with _convert_load_errors():
                 self._set_dataset(data, dataset)
-        if digest != data.table_digest or data.is_load_rejected:
+        if data.is_load_rejected:
             _restore_variables(data)
         data.record_fingerprints()
         data.content_probes = b""
@@ -277,8 +289,15 @@ class OpenEpochs:
         _restore_variables(data)
         former = data.initial_fingerprints
         current = compute_fingerprints(data.loader, list(former))
+        changed_rows = data.list_changed_target_probes()
         data.source.snapshots.restore_snapshot(data.source.last_snapshot)
-        return any(value[HASH_BYTES:] != former[row][HASH_BYTES:] for row, value in current.items())
+        if any(value[HASH_BYTES:] != former[row][HASH_BYTES:] for row, value in current.items()):
+            return True
+        files = {file.key: file for file in data.source.labels_files}
+        return any(  # A table that is indexed by path changes only for a corrected row.
+            key in files and files[key].get_labels(path) == images.get_labels_file().get_labels(path)
+            for key, path, images in infer_sources(data.loader.dataset, changed_rows) or ()
+        )
 
     def set_training_epoch(self, epoch: int) -> None:
         """Delete the use logs that no request can need. A client may upload far ahead of `epoch`."""
@@ -447,6 +466,8 @@ class OpenEpochs:
         current = compute_fingerprints(data.loader, list(data.initial_fingerprints))
         if data.initial_fingerprints and not current and data.loader.has_outage():
             raise DataError("no sample of the dataset is readable")
+        if any(file.has_new_version() for file in data.labels_files) and data.list_changed_target_probes():
+            return True
         return self._has_new_ids(data) or not current.items() <= data.initial_fingerprints.items()
 
     def _may_have_shuffled(self, data: EpochData) -> bool:
