@@ -36,8 +36,7 @@ Labels are accepted column by column, and copied from several datasets if those 
 
 **Open.** Each has a README line.
 
-- A table in a file, in a library's object that is changed in place, or in a larger array that is overwritten, is not restored. Above 16 simulated clients, only attributes are. Only the probes guard these. An `xfail` test shows the file.
-- `caching_wrapper_misses_corrections`: a cached row does not show its image. It has a script and an `xfail` test.
+- A table in a file, in a library's object that is changed in place, or in a larger array that is overwritten, is not restored. Above 16 simulated clients, only attributes are. [Only probes guard these](table-in-a-file-shifts-rare-targets.md).
 - After a continuation, a rejected correction does not reach the stored validation split. It has an `xfail` test.
 
 **Tests.** tests/client/test_label_changes.py and tests/client/test_repeated_load.py.

@@ -183,11 +183,11 @@ at 3219e548, dropped no sample and passed their audits. Each three had equal bat
 | The validation load of a continuation shifts a shared table | fixed | `test_validation_after_a_continuation_does_not_shift_a_shared_table`; not run on real processes |
 | continuation_validates_obsolete_labels | fixed | `test_continued_epoch_without_ids_corrects_the_stored_validation_split`. After a redrawn split it is open (xfail). |
 | removal_of_added_row_rejects_corrections | fixed | `test_removal_of_an_added_row_does_not_reject_corrections` |
-| caching_wrapper_misses_corrections | open | The warning is true now. README; script in tests/known_issues/cases/labels; xfail test |
+| caching_wrapper_misses_corrections | fixed | journal/bugs/table-in-a-file-shifts-rare-targets.md; `test_caching_wrapper_keeps_its_samples_through_removed_rows`. A cache that hides the order of its rows is open (xfail). |
 | snapshot_restores_closed_file_of_one_part | fixed | journal/bugs/rejected-load-overwrites-shared-table.md; `test_closed_resource_of_one_part_is_not_restored`. A closed object that is no file or `mmap` is found only by a probe. |
 | snapshot_makes_task_array_unresizable | fixed | `test_load_can_resize_an_array_and_close_a_mapping` |
 | snapshot_retains_evicted_cache_entries | fixed | `test_snapshot_does_not_retain_an_evicted_cache_entry`. A cache that a dataset method itself changes is still copied once for each open epoch. |
-| A table that no snapshot restores, such as a file | open | README; xfail `test_table_in_a_file_keeps_the_targets_of_a_redrawn_split` |
+| A table that no snapshot restores, such as a file | open | Fixed unless a split is redrawn. Then a shift is detected if the targets follow from `labels.csv`, and costs samples. journal/bugs/table-in-a-file-shifts-rare-targets.md; README; two xfail tests |
 
 ## Validation
 

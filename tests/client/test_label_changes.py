@@ -453,6 +453,16 @@ def test_caching_wrapper_keeps_its_samples_through_removed_rows(tmp_path):
             check_targets(clinic, "plain", name, targets)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a loaded sample does not show its image")
+def test_list_of_loaded_samples_takes_corrections_beside_an_added_row(tmp_path):
+    clinic = Clinic(tmp_path, 0)
+    worker = start_worker(tmp_path, load_dataset=lambda _: Wrapper(list(load_images(tmp_path, "labels.csv"))))
+    allocation = open_epoch(worker, 0)
+    clinic.labels = dict.fromkeys([*clinic.labels, clinic.spare_names.pop()], 1)
+    clinic.write_tables()
+    assert all(compute_activations(worker, allocation, i)[1][0] == 1 for i in range(allocation.sample_count))
+
+
 def start_task_with_table_file(tmp_path, positive_row, wrap_dataset, is_indexed_by_path=False):
     """One image is positive. Return the clinic, the worker, and a path that precedes all listed ones."""
 
