@@ -10,8 +10,15 @@ Case `builder_around_cut`, a limit of [the earlier fix](client-half-misses-chang
 
 **Failed attempt.** Tracing after the initial state was loaded. That state already has the attributes that the builders set.
 
-**Limit.** `build_server_model` creates the half that is traced, so its own changes are part of the reference.
-
 **Test.** `test_change_around_the_cut_by_the_schedulers_builder_is_refused` in tests/replica/trainer/test_client_code_changes.py.
 
 **Cost.** Three passes on a placeholder before a run's first step. No layer runs in them.
+
+## `build_server_model`
+
+Found by a review of the known issues. That builder creates the server half, so its change of a model that both halves call was part of the reference.
+The check now also traces the client half, twice before that builder and once after it. Gradient checkpointing or a new classifier was not refused in 8 cuts of four timm models.
+Test: `test_change_around_the_cut_by_the_server_builder_is_refused`. Cost: three more passes on a placeholder.
+
+**Limit.** The comparison is omitted if the builder runs the cut's module, because a pass on real inputs may fill a cache, which changes the trace (`LazyTable`).
+A builder with its own copy of the model may differ before the cut on purpose. That run equals plain PyTorch on the two halves, so it is not refused.

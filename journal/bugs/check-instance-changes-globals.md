@@ -13,6 +13,8 @@ Those of the instance that checks `split_model` are reverted too.
 removed the serving module's hook, or closed the file to which the revert then returned. Samples now load first, the serving Task and model are restored too, and a closed file stays replaced.
 
 **Limit.** A change of a library's state, such as a removed `TemporaryDirectory`, or inside an array above 256 MiB, is not reverted.
+The client compares up to 4,096 evenly spaced elements of such an array around the check's constructor and builder, and refuses a change. An edit of a small part escapes that.
+A tensor's version would also refuse an idempotent edit, and a full checksum would read all pooled data at each start.
 
 **Test.** tests/client/test_global_changes.py and test_check_instance.py.
 

@@ -13,3 +13,6 @@ Case `hash_seed_changes_weights`, found by an independent comparison of Tasks wi
 **Cost.** Those commands import the command line's modules twice, and `gpsl --version` takes 0.2 s. A peer with a valid certificate could choose colliding dictionary keys.
 
 **Failed attempt.** Overriding a number that the user had set. An upgrade then permuted the classes of a run with `PYTHONHASHSEED=42` on every host (`upgrade_overrides_user_hash_seed`). Such a number now stays, and hosts with different numbers are not detected.
+
+**Failed attempt at detecting them.** With the seed in the client's fingerprint, a Task without any set had two fingerprints under the seeds 0 and 42, so a valid client would be refused.
+So would a run in progress whose clients all have 42 while its replicas have none. Whether `load_dataset` depends on the seed shows only on a clinic's own data.

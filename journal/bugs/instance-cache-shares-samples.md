@@ -8,8 +8,10 @@ Case `instance_cache_shares_samples`, found by an independent test of simulated 
 
 **Fix.** It also gets one for an object's cache of a method, a partial function or a closure.
 
-**Limit.** A cache that the constructor or the builder has already filled stays shared, because a new one would lose those results.
+If the constructor or the builder has filled it, each client gets a copy with those results. A review of the known issues found that gap.
 
-**Test.** The stores `instance_cache` and `closure_cache` in tests/client/test_shared_task.py.
+**Limit.** A cache with over 1,000 such results stays shared, because each client's copy takes time and memory.
 
-**Cost.** Not measured: one cache for each client.
+**Test.** The stores `instance_cache`, `closure_cache`, `filled_cache` and `filled_cache_new_key` in tests/client/test_shared_task.py.
+
+**Cost.** Not measured: one cache for each client, which computes and keeps its own later results.

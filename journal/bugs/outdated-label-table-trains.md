@@ -20,3 +20,6 @@ Beside the cache, that marker was loaded by a Task that lists the directory, so 
 reads, such as optional pretrained weights, is now refused. Clients of 0.5.0 prove no data, and files that only native code or a dataset opens are not covered.
 
 **Tests.** tests/model/test_task_data.py.
+
+**Failed attempts at comparing written files.** Comparing a cache by its content refused three valid Tasks: an index of absolute paths, a gzip file, whose header has a time, and a log.
+Letting an output's marker expire with a change of the Task's code refused a Task that reads its own history: after any edit, a host without that file had `history is missing`.

@@ -75,15 +75,16 @@ at 3219e548, dropped no sample and passed their audits. Each three had equal bat
 | 32-bit gradient words | fixed for runs that report `is_exact`; open for runs that round their activations | `test_small_column_of_a_gradient_keeps_the_precision_of_bfloat16` (one xfail); journal/bugs/exact-run-has-short-gradient-words.md. 64 bits for all would double the gradient upload of the settings that save traffic; that was not built. |
 | `lambda g: scaler.update(g)` counts as a log | fixed | test_shared_methods.py; journal/bugs/lambda-hook-counts-as-log.md |
 | `shared_helper_method_hides_schedule`, and values that the client half increments | fixed if an argument with a false default selects the write; open under another condition | test_shared_methods.py; journal/bugs/shared-method-hides-changed-value.md. `if step > self.step: self.step = step` has the form of a growing cache. xfail in tests/known_issues/test_trainer_limits.py |
-| A builder's value around the cut | fixed for optimizers and schedulers; open for `build_server_model` | journal/bugs/builder-changes-code-before-cut.md. That builder may switch on gradient checkpointing, which a comparison of traces would probably refuse; not tried. xfail in test_trainer_limits.py |
+| A builder's value around the cut | fixed for optimizers and schedulers, and for `build_server_model` on the client half's model; open if that builder has its own copy or runs the model | `test_change_around_the_cut_by_the_server_builder_is_refused`; journal/bugs/builder-changes-code-before-cut.md has the reasons. xfails in test_trainer_limits.py |
 | J2, M8 | open; needs a feature | A computed name, a library or a file is beyond a search by names. Comparing the server-side loss between client and leader needs a new exchange. xfail for a computed name in test_client_limits.py |
-| J4, M9: a library's state that first changes after step 4 | open | No fix was tried. An extension's statics cannot be read, and a Python library's changing globals are mostly caches, which would pause ordinary Tasks. xfail `LibraryStateTask` |
+| J4, M9: a library's state that first changes after step 4 | open, after a failed attempt | A comparison of all modules' numbers, strings and container lengths took 52 ms for 20,000 values. A step that only logged, matched a pattern and saved a file changed `re._cache`, `linecache.cache` and `sys.modules`, so ordinary Tasks would pause. An extension's statics cannot be read at all. xfail `LibraryStateTask` |
 | J4, M12: a model copied at a rate of 0 | fixed | `test_model_that_the_first_step_copies_at_a_rate_of_zero_is_refused`; journal/bugs/lazy-reference-failover.md |
 | A cached result that changes in place | fixed for tensors, NumPy arrays of up to 64 KiB and the first 128 results (the new leader pauses); open beyond those bounds, which limit the work of a save | test_late_state.py; journal/bugs/failover-empties-functools-cache.md; xfails `ChangedResultTask`, `LargeCacheTask` |
 | A log object that refers to its Task | fixed for an attribute that is the Task or a layer; open for indirect references | `test_instance_that_trains_takes_no_step_on_zeros_for_a_log_that_refers_to_it`; journal/bugs/new-leader-trains-on-zeros.md. A running thread's frame cannot be redirected, and a refusal would stop a valid log. xfail `CallbackLogTask` |
-| The check's instance changes a library or a large array | open | Reproduced; no fix tried. xfail in test_client_limits.py |
-| Simulated clients share large arrays and a builder's filled cache | open | Reproduced; no fix tried. xfails in test_shared_task.py and test_client_limits.py |
-| A stale cache file, a hidden cache, a `PYTHONHASHSEED` of the user | open | Reproduced; no fix tried. xfails in test_client_limits.py |
+| The check's instance changes a library or a large array | fixed for an edit of most of an array, which is refused; open for a small part, and for a library | `test_repeated_edit_of_an_array_that_is_too_large_to_revert_is_refused`; journal/bugs/check-instance-changes-globals.md. Reverting a library's globals would also revert its caches and imports, as in J4; a check in its own process needs a feature. xfails in test_client_limits.py |
+| Simulated clients share large arrays and a builder's filled cache | fixed for a cache of up to 1,000 results; open for arrays, after a failed attempt | journal/bugs/instance-cache-shares-samples.md. With a higher limit, a 16 MiB table that each client partly fills took 27 ms in each turn, and a copy for each client: 14 GiB for 900. A refusal would stop that valid Task. xfails in test_shared_task.py and test_client_limits.py |
+| A stale cache file, a data file that the Task has once written, a `PYTHONHASHSEED` of the user | open, after failed attempts | Each comparison refused valid Tasks: journal/bugs/outdated-label-table-trains.md and hash-seed-changes-weights.md. xfails in test_client_limits.py and tests/model/test_task_data.py |
+| A hidden cache | open | Reproduced; no fix tried. It is a refusal, not a wrong result. xfail in test_client_limits.py |
 | J29 | inherent | A multiplication of 0 changes no value, so no record can have it (journal/decisions/ambiguous-rates.md). xfail in test_trainer_limits.py |
 | J33, M27 | open | Reproduced. By values and by tensor versions it equals a dataset that caches its decoded or augmented samples, which must train. xfail in test_client_limits.py |
 | J3, M11: rare mixing | fixed for integer, Bernoulli and uniform draws at an end of their range, and a private `random.Random`; open for other draws | test_random_layers.py; journal/bugs/random-mixing-accepted.md; xfail "integer gate" |

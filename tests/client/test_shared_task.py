@@ -51,7 +51,15 @@ def set_once(task, value):
         task.first_value = value
 
 
+def refill_cache(task, value):
+    assert task.filled_cache() == task.filled_cache(1, scale=2.0) / 2 == -1
+    task.value = value
+    task.filled_cache.cache_clear()
+
+
 STORES = {
+    "filled_cache": (refill_cache, lambda task: task.filled_cache()),
+    "filled_cache_new_key": (lambda task, x: setattr(task, "value", x), lambda task: task.filled_cache(0)),
     "attribute": (lambda task, x: setattr(task, "value", x), lambda task: task.value),
     "first_value": (set_once, lambda task: task.first_value),
     "helper": (
@@ -90,6 +98,10 @@ class StoringTask(ConfigurableTask):
         self.tensor, self.array = torch.zeros(()), np.zeros(1)
         self.instance_cache = functools.lru_cache(8)(self.get_value)
         self.closure_cache = functools.cache(lambda: self.value)
+        self.filled_cache = functools.lru_cache(8)(lambda key=None, scale=1: scale * self.value)
+        self.value = -1
+        self.filled_cache(), self.filled_cache(1, scale=2.0)
+        del self.value
 
     def get_value(self):
         return self.value

@@ -16,6 +16,7 @@ from gpsl.client.checks import global_changes
 from gpsl.client.datasets.sample_loader import SampleLoader
 from gpsl.client.passes.engine import ClientEngine
 from gpsl.errors import ConfigurationError, TaskError
+from gpsl.model.object_kinds import MAX_SEARCHED_ITEMS
 from gpsl.settings import RunSettings, TrainingSettings
 from gpsl.source_code import describe_data_difference
 from tests.client import test_client_engine as models
@@ -117,7 +118,7 @@ class LibraryEditingTask(CustomLayerTask):
 class TableEditingTask(CustomLayerTask):
     def __init__(self):
         super().__init__()
-        TABLE.add_(1)
+        TABLE[1] += 1
 
 
 @OTHER_RESULT
@@ -126,27 +127,25 @@ def test_instance_of_the_check_leaves_no_change(monkeypatch, task_class):
     monkeypatch.setattr(nn, "instance_count", 0, raising=False)
     monkeypatch.setattr(global_changes, "MAX_RESTORED_ARRAY_BYTES", TABLE.zero_().nbytes - 1)
     ClientEngine(RunSettings(TrainingSettings(task=f"{__name__}:{task_class.__name__}")), CPU)
-    assert nn.instance_count + TABLE[0] == 1
+    assert nn.instance_count + TABLE[1] == 1
 
 
 def build_filled_cache_model(task):
     task.value = 0
-    task.filled_cache = functools.cache(task.get_value)
-    task.filled_cache()
+    task.filled_cache = functools.cache(lambda key=None: task.value)
+    for key in range(1, MAX_SEARCHED_ITEMS + 2):
+        task.filled_cache(key)
     return ConfigurableTask.build_client_model(task)
 
 
-def refill_cache(task, value):
-    task.value = value
-    task.filled_cache.cache_clear()
-    task.filled_cache()
-
-
 @OTHER_RESULT
-def test_simulated_client_has_its_own_copy_of_a_cache_that_a_builder_has_filled(start_client, monkeypatch):
+def test_simulated_client_has_its_own_copy_of_a_large_cache_that_a_builder_has_filled(
+    start_client, monkeypatch
+):
     monkeypatch.setattr(shared_tasks.StoringTask, "build_client_model", build_filled_cache_model)
-    monkeypatch.setitem(shared_tasks.STORES, "filled", (refill_cache, lambda task: task.filled_cache()))
-    shared_tasks.test_each_client_reads_what_its_own_load_stored(start_client, monkeypatch, "filled", 0)
+    shared_tasks.test_each_client_reads_what_its_own_load_stored(
+        start_client, monkeypatch, "filled_cache_new_key", 0
+    )
 
 
 @OTHER_RESULT

@@ -38,11 +38,18 @@ class ServerBuilderTask(split_tasks.SchedulerBuilderTask):
         return None
 
 
+class ShapeInferenceTask(split_tasks.SharedModelTask):
+    def build_server_model(self):
+        self.model(torch.zeros(1, split_tasks.FEATURES))
+        return super().build_server_model()
+
+
 @NOT_REFUSED
-def test_value_that_the_server_builder_sets_around_the_cut_is_refused():
+@pytest.mark.parametrize("task_class", [ServerBuilderTask, ShapeInferenceTask])
+def test_value_that_the_server_builder_sets_around_the_cut_is_refused(task_class):
     split_tasks.OPTIONS.clear()
     with pytest.raises(TrainerFailedError, match="before"):
-        build_run(ServerBuilderTask).train_windows()
+        build_run(task_class, change="number", model_class="Flagged").train_windows()
 
 
 class MonotonicSchedule(shared_methods.Schedule):

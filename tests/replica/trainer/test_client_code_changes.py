@@ -157,3 +157,56 @@ def test_schedulers_builder_may_set_a_value_that_only_the_code_after_the_cut_rea
     config = {"change": "server_only", "is_preparing": True}
     first, second = (SplitRun(config, task_name=f"{__name__}:SchedulerBuilderTask") for _ in range(2))
     assert_weights_close(first.train_windows(before_window=fail_over), second.train_windows(), 0)
+
+
+class LazyTable(Flagged):
+    table = None
+
+    def forward(self, inputs):
+        if self.table is None:
+            self.table = torch.zeros(inputs.shape[1])
+            self.table[::2] = 1
+        return super().forward(inputs + self.table)
+
+
+HARMLESS_CHANGES = {
+    "server_only": CHANGES["server_only"][0],
+    "shape inference": lambda model: model.eval()(torch.zeros(1, FEATURES)),
+    "new weights": lambda model: model.load_state_dict(Flagged().state_dict()),
+    "observer": lambda model: model.register_forward_pre_hook(lambda *_: None),
+}
+
+
+class SharedModelTask(SplitTask):
+    """Both halves call one model, so the leader's client half has the server builder's change."""
+
+    def __init__(self):
+        super().__init__()
+        self.model = globals()[self.config["model_class"]]()
+        self.halves = gpsl.split_model(self.model, CUT)
+
+    def build_client_model(self):
+        return self.halves[0]
+
+    def build_server_model(self):
+        name = self.config["change"]
+        (HARMLESS_CHANGES.get(name) or CHANGES[name][0])(self.model)
+        return self.halves[1]
+
+
+@pytest.mark.parametrize("change", ["branch", "number", "no_grad", "in_place"])
+def test_change_around_the_cut_by_the_server_builder_is_refused(change):
+    OPTIONS.clear()
+    run = SplitRun({"change": change, "model_class": "Flagged"}, task_name=f"{__name__}:SharedModelTask")
+    with pytest.raises(TrainerFailedError, match=r"build_server_model changes .*the code before"):
+        run.train_windows()
+    assert run.completed_steps == 0
+
+
+@pytest.mark.parametrize("model_class", ["Flagged", "Preparing", "LazyTable"])
+@pytest.mark.parametrize("change", HARMLESS_CHANGES)
+def test_server_builder_may_make_changes_that_keep_the_code_before_the_cut(model_class, change):
+    OPTIONS.clear()
+    run = SplitRun({"change": change, "model_class": model_class}, task_name=f"{__name__}:SharedModelTask")
+    run.train_window(run.batches[:1])
+    assert run.completed_steps == 1

@@ -213,7 +213,10 @@ class ClientEngine:
         """
         if has_only_pure_layers(self._model):
             return ModelChecker(self._half), []
-        with self._builder_directory, undo_global_changes(self.task, self._model) as changes:
+        with (
+            self._builder_directory,
+            undo_global_changes(self.task, self._model, checks_large_arrays=True) as changes,
+        ):
             checker = ModelChecker(ClientModel(load_task(self.settings), self.device))
         return checker, changes
 

@@ -1,4 +1,4 @@
-"""Lists the calls whose results a `functools.lru_cache` function holds.
+"""Lists and copies the calls whose results a `functools.lru_cache` function holds.
 
 Only CPython's garbage collector exposes the cache, with the keys of `functools._make_key`.
 """
@@ -40,3 +40,20 @@ def list_cached_calls(function: Any) -> dict[object, functools.partial[object]]:
         keywords = dict(zip(pairs[::2], pairs[1::2], strict=True))
         calls[key] = functools.partial(function, *items[:positional_count], **keywords)
     return calls
+
+
+def copy_cache(function: Any) -> Any:
+    """Return an independent cache with the results of `function`. The wrapped function is not called."""
+    results, pending_results = list_cached_results(function), list[object]()
+
+    @functools.wraps(function.__wrapped__)
+    def call_function(*args: Any, **kwargs: Any) -> object:
+        return pending_results.pop() if pending_results else function.__wrapped__(*args, **kwargs)
+
+    copy: Any = functools.lru_cache(**function.cache_parameters())(call_function)
+    for key, call in list_cached_calls(function).items():
+        pending_results[:] = [results[key]]
+        copy(*call.args, **call.keywords)
+    pending_results.clear()
+    copy.__wrapped__ = function.__wrapped__
+    return copy

@@ -9,6 +9,7 @@ import functools
 import gc
 import operator
 import queue
+import sys
 import types
 from collections import OrderedDict, deque
 from collections.abc import Callable, Hashable, Iterable, Iterator
@@ -17,6 +18,7 @@ from typing import Any, NamedTuple
 import numpy as np
 import torch
 
+from gpsl.model.checks.cached_calls import copy_cache
 from gpsl.model.object_kinds import (
     MAX_SEARCHED_ITEMS,
     is_process_local,
@@ -34,6 +36,7 @@ MAX_ARRAY_BYTES = 2**16
 """A larger tensor or array holds samples or weights, so only its replacement is found."""
 MAX_RESTORED_ARRAY_BYTES = 2**28
 """The limit while another instance of the Task is constructed."""
+SAMPLED_ELEMENT_COUNT = 4096
 MAX_SHARED_RESULTS = 4
 """A function with more cached results has some for each caller."""
 MISSING: Any = object()
@@ -148,6 +151,7 @@ class MutableState:
         self._is_user_module: Callable[[object], bool] = lambda name: is_user_module(str(name), task_class)
         self._visited: dict[int, object] = {}
         self._caches: list[Any] = []
+        self._large_arrays: list[tuple[str, Any]] = []
         self._named_globals: dict[int, MappingHolder] = {}
         TASK_MODULES.import_observers.add(self)
 
@@ -188,6 +192,10 @@ class MutableState:
                 for result in results:
                     self.add_roots({"a cached result": result})
 
+    def sample_large_arrays(self) -> list[Holder]:
+        """Record evenly spaced elements of each array whose content is too large for `holders`."""
+        return [_ArrayHolder(_build_sparse_view(array), path) for path, array in self._large_arrays]
+
     def list_changes(self) -> list[Change]:
         return [change for holder in self.holders for change in holder.list_changes()]
 
@@ -200,12 +208,15 @@ class MutableState:
             holder.content = holder.read_content()
 
     def replace_method_caches(self) -> None:
-        """Give each method with `functools.cache` an empty cache, as a new instance has. That is a change."""
+        """Give each method with `functools.cache` the cache that a new instance has. That is a change."""
         for holder in self.holders:
             for name, value in holder.content.items() if isinstance(holder, MappingHolder) else ():
                 if type(value) is _CACHE_TYPE and _is_method_cache(holder, value):
                     decorate = functools.lru_cache(**value.cache_parameters())
-                    holder.write_value(name, decorate(value.__wrapped__))
+                    has_results = type(holder) is not _ClassHolder and value.cache_info().currsize
+                    holder.write_value(
+                        name, copy_cache(value) if has_results else decorate(value.__wrapped__)
+                    )
 
     def _visit_value(self, path: str, value: Any) -> Iterator[tuple[str, object]]:
         kind: Any = type(value)  # `isinstance` would run a proxy's `__class__` property.
@@ -219,6 +230,8 @@ class MutableState:
         elif issubclass(kind, torch.Tensor | np.ndarray):
             if _is_small_array(value, self._max_array_bytes):
                 self.holders.append(_ArrayHolder(value, path))
+            elif _is_small_array(value, sys.maxsize):
+                self._large_arrays.append((path, value))
             for name in ("_backward_hooks", "_post_accumulate_grad_hooks", "__dict__"):
                 yield path, getattr(value, name, None) or None
         elif issubclass(kind, type):
@@ -295,10 +308,10 @@ def has_equal_elements(first: Any, second: Any) -> bool:
 
 
 def _is_method_cache(holder: Holder, cache: Any) -> bool:
-    """An instance's cache of a method or a closure counts only if it is empty: a copy would lose results."""
+    """An instance's cache of a method or a closure counts only if it is small: each client gets a copy."""
     if type(holder) is _ClassHolder:
         return True
-    if "__spec__" in holder.owner or cache.cache_info().currsize:
+    if "__spec__" in holder.owner or cache.cache_info().currsize > MAX_SEARCHED_ITEMS:
         return False
     function = cache.__wrapped__
     return type(function) in (types.MethodType, functools.partial) or "<locals>" in getattr(
@@ -308,6 +321,12 @@ def _is_method_cache(holder: Holder, cache: Any) -> bool:
 
 def _has_cache_links(value: object) -> bool:
     return type(value) is dict and any(type(x).__name__ == "_lru_list_elem" for x in value.values())
+
+
+def _build_sparse_view(array: Any) -> Any:
+    index_count = max(1, int(SAMPLED_ELEMENT_COUNT ** (1 / max(1, array.ndim))))
+    slices = tuple(slice(None, None, 1 + size // index_count) for size in array.shape)
+    return (array.detach() if torch.is_tensor(array) else array)[slices]
 
 
 def _is_small_array(value: Any, max_bytes: int) -> bool:

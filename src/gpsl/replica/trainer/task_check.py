@@ -28,7 +28,11 @@ from gpsl.replica.trainer.cpu.fused_step import step_optimizer
 from gpsl.replica.trainer.evaluation.evaluator import Evaluator, has_validation
 from gpsl.replica.trainer.evaluation.metric_check import check_metrics
 from gpsl.replica.trainer.optimizers.parameter_groups import list_optimized_tensors
-from gpsl.replica.trainer.state.client_values import BuilderChangeError, watch_code_before_cut
+from gpsl.replica.trainer.state.client_values import (
+    OPTIMIZER_BUILDERS,
+    BuilderChangeError,
+    watch_code_before_cut,
+)
 from gpsl.replica.trainer.state.created_values import CreatedValueCheck, mark_descriptors
 from gpsl.replica.trainer.state.halves import SplitModel
 from gpsl.replica.trainer.state.instances import build_next_model
@@ -139,10 +143,16 @@ class TaskCheck:
     ) -> Generator[None, None, tuple[memoryview, _Results]]:
         """Add each completed step to `losses`. Return the middle state, and the results after it."""
         seed, device = self.settings.training.seed, self.device
-        model = SplitModel(load_task(self.settings), seed, device)
+        inputs = self._decode_inputs(self._select_rows(0, row_count)[0])
+        model = SplitModel(
+            load_task(self.settings),
+            seed,
+            device,
+            lambda half: watch_code_before_cut(half, inputs, "build_server_model"),
+        )
         trees = decode_state(initial_state)
         server = model.server
-        with watch_code_before_cut(server.model, self._decode_inputs(self._select_rows(0, row_count)[0])):
+        with watch_code_before_cut(server.model, inputs, OPTIMIZER_BUILDERS):
             for half in (model.client, server):  # The state has the attributes that the builders have set.
                 load_model_state(half.model, trees[half.name], model.task, device)
             model.reset_optimizers(source.task.pipeline, self.total_steps)

@@ -17,6 +17,7 @@ from gpsl.model.splitting.cut_search import isolate_state
 from gpsl.model.splitting.model_part import ModelPart, list_model_parts
 from gpsl.model.task import Task
 
+OPTIMIZER_BUILDERS = "the builder of an optimizer or a scheduler"
 _BUILDER_CHANGES = (".<hooks>", ".requires_grad")
 """The endings of the paths that a builder may change. A hook without a result only observes, and the
 optimizer skips a parameter that it does not hold."""
@@ -52,7 +53,7 @@ class ClientValues:
         values = [self._record_values(x, server_model) for x in (dict(self._model.named_modules()), *copies)]
         yield
         paths = sorted({path for item in values for path in _list_builder_changes(item)})
-        _refuse_builder_changes("the builder of an optimizer or a scheduler", paths)
+        _refuse_builder_changes(OPTIMIZER_BUILDERS, paths)
 
     def begin_attempt(self, server_model: nn.Module) -> None:
         """A server half from `split_model` watches the modules of its own unsplit model."""
@@ -75,23 +76,35 @@ class ClientValues:
 
 
 @contextlib.contextmanager
-def watch_code_before_cut(server_model: nn.Module, activations: torch.Tensor) -> Iterator[None]:
-    """The block builds the optimizers, which must not change what a module around the cut does before it.
+def watch_code_before_cut(half: nn.Module, activations: torch.Tensor, builder_name: str) -> Iterator[None]:
+    """The block calls builders, which must not change what a module around the cut does before it.
 
     This runs the model's `forward` and seeds the generators, so do not pass the instance that trains.
     """
     traces = {
         part: {_trace_code_before_cut(part, activations) for _ in range(2)}
-        for part in list_model_parts(server_model).values()
+        for part in list_model_parts(half).values()
     }
-    yield
+    has_client_part = any(part.is_client for part in traces)
+    with _record_called_modules() if has_client_part else contextlib.nullcontext(set[int]()) as called_ids:
+        yield
     paths = [
         f"the code before {part.cut.name!r}"
         for part, checksums in traces.items()
         if len(checksums) == 1 and None not in checksums
+        # A pass on real inputs, as to infer a shape, may fill a cache, which changes the trace.
+        if id(part.cut.model.get_submodule(part.cut.name)) not in called_ids
         if _trace_code_before_cut(part, activations) not in {None, *checksums}
     ]
-    _refuse_builder_changes("the builder of an optimizer or a scheduler", paths)
+    _refuse_builder_changes(builder_name, paths)
+
+
+@contextlib.contextmanager
+def _record_called_modules() -> Iterator[set[int]]:
+    """Yield the ids of the modules that the block calls."""
+    called_ids = set[int]()
+    with nn.modules.module.register_module_forward_pre_hook(lambda module, _: called_ids.add(id(module))):
+        yield called_ids
 
 
 def _trace_code_before_cut(part: ModelPart, activations: torch.Tensor) -> int | None:

@@ -2,7 +2,8 @@
 
 import contextlib
 import functools
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from contextlib import AbstractContextManager
 from typing import Any
 
 import torch
@@ -47,12 +48,21 @@ from gpsl.settings import PipelineSettings
 
 
 class SplitModel:
-    def __init__(self, task: Task, seed: int, device: torch.device) -> None:
+    def __init__(
+        self,
+        task: Task,
+        seed: int,
+        device: torch.device,
+        watch_client_model: Callable[
+            [torch.nn.Module], AbstractContextManager[object]
+        ] = contextlib.nullcontext,
+    ) -> None:
+        """The context that `watch_client_model` returns encloses `build_server_model`."""
         self.task = task
         self._seed, self.device = seed, device
         client_model = build_client_model(task, seed, device)
         self._client_values = ClientValues(task, client_model)
-        with self._client_values.watch_server_builder():
+        with watch_client_model(client_model), self._client_values.watch_server_builder():
             models = client_model, build_server_model(task, seed, device)
             if name := find_shared_tensor(*models):
                 raise TaskError(
