@@ -140,8 +140,9 @@ def build_filled_cache_model(task):
 
 @OTHER_RESULT
 def test_simulated_client_has_its_own_copy_of_a_large_cache_that_a_builder_has_filled(
-    start_client, monkeypatch
+    monkeypatch, start_client
 ):
+    """`monkeypatch` comes first, since the teardown of `start_client` writes the patched method back."""
     monkeypatch.setattr(shared_tasks.StoringTask, "build_client_model", build_filled_cache_model)
     shared_tasks.test_each_client_reads_what_its_own_load_stored(
         start_client, monkeypatch, "filled_cache_new_key", 0
