@@ -325,6 +325,7 @@ at 3219e548, dropped no sample and passed their audits. Each three had equal bat
 | An accepted recovery loss is lost by a restart before its commit, or remains although nothing was lost | fixed; the second is intended | bugs/accepted-recovery-loss-is-not-on-record |
 | `frozen_client_keeps_every_dataset` failed in one of ten runs | fixed | The heap grew, with 4 live datasets. bugs/frozen-client-kept-every-dataset |
 | `override_reuses_term`, with the `--accept-loss` that the command prints | already fixed | On real processes, the returning replica stays out and names the conflict, and the new run can be exported. |
+| Whether `--remedies` would flag 0.5.0 | shown only by undoing fixes: it flags two of three | d/deterministic-simulation.md |
 | test_outages.py was weaker than in 0.5.0 | fixed | d/weakened-tests.md |
 
 ## Records and second sums

@@ -98,6 +98,19 @@ With permanent client failures as one of 15 random faults, bug 1 first showed at
 seed 173 in the next, which took 26 s in the test suite. 40% of the seeds now schedule one in addition. The
 rate is still only 7 in 300: the client must fail, depart, answer an inventory and draw a head slot.
 
+## What `--remedies` detects
+
+It cannot run on the source of 0.5.0, which lacks messages that the simulated worker imports. So fixes were undone one at a time:
+
+| Undone | Seeds with a `LivenessViolation` |
+| --- | --- |
+| Nothing | 0 of 100 |
+| The status names a command that ends a wait, which that of 0.5.0 does not | 18 of 100 |
+| `accept-loss` marks its absent clients as offline (one line of 8f09c585) | 5 of 100 |
+| A client that answered while it was dropped is asked again (250d74f4) | 0 of 400 |
+
+It misses the last, because a needless wait that a named command ends violates nothing. At most the coverage shows one, as a remedy "for a client that runs".
+
 ## Limits
 
 - The trainer, the worker, the client's reconnection loop and the snapshot loader are stand-ins for
