@@ -272,7 +272,7 @@ at 3219e548, dropped no sample and passed their audits. Each three had equal bat
 | Read: a read error looks like damage | now logged | `test_read_error_is_logged`. The stream is still fetched or uploaded again, as R10 says. 64 descriptors are reserved (b/descriptor-limit-crashes-replica). |
 | Read: a failed write of the replica addresses | already fixed | b/replica-addresses-write |
 | Read: a recheck's priority | unchanged | It only slows rechecks. |
-| `test_hours_that_never_overlap` with other seeds | ruled out | 7 of seeds 2 to 21 fail with one message. In the traced one, both policies commit before the start, which is then rightly refused; the test assumes the other order. |
+| `test_hours_that_never_overlap_pause_the_run_and_are_then_refused` with other seeds | ruled out | 7 of seeds 2 to 21 fail with one message. In the traced one, both policies commit before the start, which is then rightly refused; the test assumes the other order. |
 | The deletion in `copier.py` | has a test | `test_replica_that_applies_its_removal_deletes_its_rows_without_a_message_from_a_peer` fails without it. |
 | J51: a cut handshake | already fixed with several replicas | Real: 4.3 s, through the followers' probes. A single replica relies on TCP keepalives, which was not run. Behind a proxy that answers those and never forwards, it takes the 20 s timeout (21.1 s). |
 | J21, M48: a failover waits for a wiped replica | inherent; a shorter refill needs a feature | d/long-runs: its vote could lose an acknowledged entry. docs/known-issues.md lists it. |
