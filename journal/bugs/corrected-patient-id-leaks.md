@@ -14,4 +14,4 @@ such a group, and stores it. An evaluation lists both datasets again if a valida
 **Test.** `test_corrected_patient_id_excludes_the_other_samples_of_its_patient` in tests/client/test_evaluation_splits.py.
 
 **Cost.** 8 bytes for each grouped validation sample in each stored history, and one sort of the groups for each listing. Not measured.
-A correction of only the training rows applies from the next epoch.
+For a correction of only the training rows, see corrected-training-patient-is-ignored.md.

@@ -4,7 +4,7 @@ import contextlib
 import contextvars
 import io
 import os
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -22,6 +22,9 @@ _OTHER_SIGNATURES = b"\x89PNG", b"\xff\xd8"
 
 _cache: dict[str, tuple[tuple[int, int], str | None]] = {}
 """For each path, the file's size and modification time, and its patient."""
+_UNAVAILABLE_PATHS: contextvars.ContextVar[set[str] | None] = contextvars.ContextVar(
+    "unavailable_dicom_paths", default=None
+)
 _PROGRESS_CALLBACK: contextvars.ContextVar[Callable[[], None] | None] = contextvars.ContextVar(
     "header_progress_callback", default=None
 )
@@ -35,6 +38,17 @@ def track_header_reads(report_progress: Callable[[], None]) -> Iterator[None]:
         yield
     finally:
         _PROGRESS_CALLBACK.reset(token)
+
+
+@contextlib.contextmanager
+def track_unavailable_paths() -> Iterator[set[str]]:
+    """Yield the files that the block tries to read, and that this process has never been able to open."""
+    paths: set[str] = set()
+    token = _UNAVAILABLE_PATHS.set(paths)
+    try:
+        yield paths
+    finally:
+        _UNAVAILABLE_PATHS.reset(token)
 
 
 def read_dicom_patients(directory: Path, paths: Sequence[str]) -> Groups:
@@ -53,7 +67,18 @@ def read_dicom_patients(directory: Path, paths: Sequence[str]) -> Groups:
             patients += chunk_patients
             if report_progress := _PROGRESS_CALLBACK.get():
                 report_progress()
+    if (unavailable_paths := _UNAVAILABLE_PATHS.get()) is not None:
+        full_paths = (
+            os.path.join(directory, path)
+            for path, patient in zip(paths, patients, strict=True)
+            if patient is None and not path.lower().endswith(_OTHER_SUFFIXES)
+        )
+        unavailable_paths.update(path for path in full_paths if path not in _cache)
     return patients
+
+
+def has_readable_patient(paths: Iterable[str]) -> bool:
+    return any(map(_read_patient, paths))
 
 
 def _read_patient(path: str) -> str | None:

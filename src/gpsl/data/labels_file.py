@@ -4,6 +4,7 @@ Rules:
 - Every load gets the present file, so it agrees with whatever else the Task reads.
 - Only the Task knows how it maps or filters labels. So a corrected or restored row only increases
   `correction_count`, and the client then repeats the Task's load.
+- A corrected patient changes no dataset. It only changes `hash_current_patients`.
 - A row is removed only if a complete file lacks it. Its image is then unreadable in every dataset.
 - A missing or invalid file changes nothing. Neither does one that this process has written, because a Task
   may write several tables to one path.
@@ -74,6 +75,18 @@ def hash_tables(files: Sequence["LabelsFile"]) -> bytes:
     return b"".join(dict.fromkeys(file.table_digest for file in files))
 
 
+def hash_loaded_patients(files: Sequence["LabelsFile"]) -> frozenset[bytes]:
+    """Return a digest of the paths and the patients that a load has got from each file that names any."""
+    return frozenset(file.loaded_patients_digest for file in files) - {b""}
+
+
+def hash_current_patients(files: Sequence["LabelsFile"]) -> frozenset[bytes]:
+    """Return `hash_loaded_patients` with the later corrections. An added or removed row is none."""
+    for file in files:
+        file.update_table()
+    return frozenset(file.get_current_patients_digest() for file in files) - {b""}
+
+
 def open_labels_file(path: Path, read_table: "functools.partial[LabelTable]") -> "LabelsFile":
     file = LabelsFile(path, read_table, *get_write_monitor(path).wait_for_read(read_table))
     if (files := _TRACKED_FILES.get()) is not None:
@@ -95,6 +108,8 @@ class LabelsFile:
         self.correction_count = 0
         """The number of later tables that have corrected a label or restored a row."""
         self._current_labels = table.labels
+        self._current_patients = table.patients or [None] * len(table.paths)
+        self._corrected_patients_digest: bytes | None = None
         self._removed_paths: set[str] = set()
         self._removed_suffixes: set[str] = set()
         self._first_version = self._read_version = self._applied_version = version
@@ -112,6 +127,14 @@ class LabelsFile:
         return hashlib.sha256(
             ascii((table.paths, table.patients)).encode() + table.labels.numpy().tobytes()
         ).digest()
+
+    @functools.cached_property
+    def loaded_patients_digest(self) -> bytes:
+        return _hash_patients(self._table.paths, self._table.patients or [])
+
+    def get_current_patients_digest(self) -> bytes:
+        digest = self._corrected_patients_digest
+        return self.loaded_patients_digest if digest is None else digest
 
     def copy_table(self) -> LabelTable:
         """Return the first table. The Task may modify the result."""
@@ -212,6 +235,7 @@ class LabelsFile:
         rows = torch.tensor([row_by_path.get(path, -1) for path in self._table.paths], dtype=torch.int64)
         is_listed, labels = rows >= 0, self._current_labels.clone()
         labels[is_listed] = table.labels[rows[is_listed]]
+        self._update_patients(table, rows.tolist())
         removed_paths = self._path_set - row_by_path.keys()
         corrected_count = int((labels != self._current_labels).any(1).sum())
         if corrected_count or removed_paths != self._removed_paths:
@@ -224,6 +248,21 @@ class LabelsFile:
         self.correction_count += bool(corrected_count or self._removed_paths - removed_paths)
         self._current_labels, self._removed_paths = labels, removed_paths
         self._removed_suffixes = {suffix for path in removed_paths for suffix in _list_suffixes(path)}
+
+    def _update_patients(self, table: LabelTable, rows: list[int]) -> None:
+        """`rows` has the row in `table` of each path of the first table, or -1 if it is removed."""
+        cells = table.patients or [None] * len(table.paths)
+        patients = [
+            cells[row] if row >= 0 else former
+            for row, former in zip(rows, self._current_patients, strict=True)
+        ]
+        if patients != self._current_patients:
+            self._current_patients = patients
+            self._corrected_patients_digest = _hash_patients(self._table.paths, patients)
+
+
+def _hash_patients(paths: list[str], patients: Sequence[str | None]) -> bytes:
+    return hashlib.sha256(ascii((paths, patients)).encode()).digest() if any(patients) else b""
 
 
 def _list_suffixes(path: str) -> list[str]:

@@ -54,6 +54,7 @@ from gpsl.client.passes.pass_cache import ChunkKey
 from gpsl.client.state_file import StateFile
 from gpsl.client.validation.split_listing import SplitListing
 from gpsl.client.validation.split_store import SplitStore
+from gpsl.data.dicom_patients import track_unavailable_paths
 from gpsl.data.labels_file import LabelsFile, allow_label_updates, count_corrections, hash_tables
 from gpsl.data.pixel_digests import ImageSize
 from gpsl.errors import DataError, DatasetLoadError, TaskError
@@ -131,6 +132,8 @@ class EpochData:
     """The monotonic time from which a burst of missing rows, or a confirmation, discards the dataset."""
     failed_requests: set[tuple[int, int, int]] = dataclasses.field(default_factory=set)
     """The requests with a burst of missing rows. The leader repeats one while it waits for the rows."""
+    unavailable_paths: frozenset[str] = frozenset()
+    """The DICOM files whose patient no load has read up to this one. A split may have moved their rows."""
 
     @property
     def loaded_dataset(self) -> LoadedDataset:
@@ -176,6 +179,8 @@ class OpenEpochs:
         """The head candidates that may be unreadable, by epoch, list digest and index. The value is True if
         only the augmentation failed, which no check shows. An inventory checks the others."""
         self._training_epoch = 0
+        self._unavailable_paths: frozenset[str] | None = None
+        """Those of the last `load_epoch`. They only shrink, which limits the loads for restored files."""
         self._use_log: UseLog | None = None
         """The last one that was opened. It remembers a refusal through a new load."""
 
@@ -311,13 +316,16 @@ class OpenEpochs:
         if not self.data_by_epoch:
             check_former_call_order(self.source)
         started_at = time.monotonic()
-        with _convert_load_errors():
+        with _convert_load_errors(), track_unavailable_paths() as unavailable_paths:
             dataset = self.splits.load_training_dataset(epoch)
             data = EpochData(
                 epoch, self.source, self.source.bind_load(epoch), labels_files=self.source.labels_files
             )
             self._set_dataset(data, dataset)
         data.table_digest = hash_tables(data.labels_files)
+        paths, former_paths = frozenset(unavailable_paths), self._unavailable_paths
+        self._unavailable_paths = paths if former_paths is None else paths & former_paths
+        data.unavailable_paths = self._unavailable_paths
         if data.current_list.ids is not None:
             data.record_fingerprints()
         data.reload_at = _compute_reload_time(started_at)

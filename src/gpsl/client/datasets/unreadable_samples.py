@@ -13,6 +13,7 @@ from gpsl.client.datasets.sample_list import (
     MISSING_ROW,
 )
 from gpsl.client.passes.chunks import Chunk
+from gpsl.data.dicom_patients import has_readable_patient
 from gpsl.errors import DataError
 from gpsl.ledger.commands import Allocation
 from gpsl.model.loading import convert_task_errors
@@ -89,6 +90,8 @@ def find_unreadable_samples(
             raise cause.__cause__ or cause
     requested_count = sum(len(chunk.indices) for chunk in chunks)
     burst_size = 0 if is_augmentation else _measure_burst(epochs, identity, failures, requested_count)
+    if not burst_size:
+        _raise_if_patients_restored(epochs, failures)
     data = failures[0][0]
     indices = [index for other, index in failures if other is data and burst_size]
     ranges = find_unreadable_ranges(data.is_unreadable, data.committed_list.sample_count, indices)
@@ -122,6 +125,21 @@ def _measure_burst(
         if time.monotonic() >= data.reload_at:
             epochs.discard_epoch(data.epoch)
     return burst_size
+
+
+def _raise_if_patients_restored(epochs: OpenEpochs, failures: list[tuple[EpochData, int]]) -> None:
+    """Discard a dataset that may lack a failed sample only because its patient was unknown to the split."""
+    data_by_epoch = {
+        data.epoch: data
+        for data, index in failures
+        if data.unavailable_paths and data.committed_list.get_rows(np.array(index)).item() == MISSING_ROW
+    }
+    for epoch, data in data_by_epoch.items():
+        if has_readable_patient(data.unavailable_paths):
+            epochs.discard_epoch(epoch)
+            raise DataError(
+                "its dataset was loaded while DICOM files were unavailable, and will be loaded again"
+            )
 
 
 def _iterate_selected_chunks(epochs: OpenEpochs, chunks: list[Chunk]) -> Iterator[Chunk]:

@@ -50,6 +50,8 @@ class SplitHistory(msgspec.Struct, frozen=True):
     """The `ConcatDataset` parts whose offsets the keys have."""
     has_moved_parts: bool = False
     """Whether `follow_parts` has changed the keys, so that those of an earlier summary name other samples."""
+    patient_digests: tuple[bytes, ...] = ()
+    """Those of the last generation's listing, sorted."""
 
     @classmethod
     def from_unknown_past(cls, training: SampleIds | None) -> Self:
@@ -111,6 +113,7 @@ class SplitHistory(msgspec.Struct, frozen=True):
             problem=listing.problem if listing.validation_reader else None,
             encoded_listed_groups=_combine_groups(keys, listing.validation_groups).tobytes(),
             part_records=listing.parts.records or self.part_records,
+            patient_digests=tuple(sorted(listing.patient_digests)),
         )
         return history._withdraw_trained_groups(listing)
 

@@ -36,6 +36,7 @@ from gpsl.client.datasets.sample_keys import (
 from gpsl.client.datasets.sample_search import compute_signature
 from gpsl.client.validation.key_sets import find_members, sort_distinct_keys
 from gpsl.client.validation.moved_parts import ProbedParts, probe_keyed_parts
+from gpsl.data.labels_file import hash_loaded_patients
 from gpsl.errors import TaskError
 from gpsl.protocol.validation_skips import SkipCause
 from gpsl.sampling.draws import Array
@@ -65,6 +66,8 @@ class SplitListing:
     """The key of each row's group, such as its patient, or 0."""
     parts: ProbedParts = dataclasses.field(default_factory=ProbedParts)
     """Those of the base, for the kind `base_ids`."""
+    patient_digests: frozenset[bytes] = frozenset()
+    """`hash_loaded_patients` of the labels files that `load_dataset` has opened."""
 
     @property
     def overlap_cause(self) -> SkipCause:
@@ -103,6 +106,7 @@ def list_split(
         )
     listing = _list_samples(source, training, validation, previous_kind)
     with source.report_duration():
+        listing.patient_digests = hash_loaded_patients(source.labels_files)
         listing.training_groups = list_group_keys(training)  # A later evaluation needs those of removed rows.
         if len(listing.is_overlapping):
             listing.validation_groups = list_group_keys(validation)

@@ -18,6 +18,7 @@ from gpsl.client.validation.moved_parts import probe_keyed_parts
 from gpsl.client.validation.split_history import SplitHistory
 from gpsl.client.validation.split_listing import BASE_KINDS, ID_KINDS
 from gpsl.client.validation.split_store import SplitStore
+from gpsl.data.labels_file import hash_current_patients
 from gpsl.data.pixel_digests import ImageSize, PixelCollector
 from gpsl.ledger.position_ranks import build_rank_mask
 from gpsl.model.loading import convert_task_errors
@@ -134,7 +135,10 @@ class ValidationFilter:
                 ids, parts = list_ids_and_parts(self._source, dataset, history.kind == "base_ids")
                 if not is_current:
                     history = history.follow_parts(probe_keyed_parts(self._source, parts))
-            has_other_groups = ids and not history.has_listed_groups(ids.keys, list_group_keys(dataset))
+            has_other_groups = ids and not (
+                history.has_listed_groups(ids.keys, list_group_keys(dataset))
+                and hash_current_patients(self._source.labels_files).issubset(history.patient_digests)
+            )
         if has_other_groups and not (is_current or self._is_history_current):
             return self._set_history(None)
         self._history = None if history.kind == "declaration" else history

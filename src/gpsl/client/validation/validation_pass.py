@@ -19,7 +19,14 @@ from gpsl.client.validation.result_keys import ResultKeys
 from gpsl.client.validation.split_store import SplitStore
 from gpsl.client.validation.upload_checksums import LoadedRows, UploadChecksums
 from gpsl.client.validation.validation_filter import ValidationFilter
-from gpsl.data.labels_file import LabelsFile, count_corrections, track_labels_files
+from gpsl.data.labels_file import (
+    LabelsFile,
+    allow_label_updates,
+    count_corrections,
+    hash_current_patients,
+    hash_loaded_patients,
+    track_labels_files,
+)
 from gpsl.data.pixel_digests import PixelCollector
 from gpsl.errors import DataError
 from gpsl.ledger.layout import Layout
@@ -46,6 +53,10 @@ class ValidationPass:
         self._labels_files: list[LabelsFile] = []
         self._correction_count = 0
         """`count_corrections(_labels_files)` when the dataset was loaded."""
+        self._patient_files: list[LabelsFile] = []
+        """The labels files of both datasets at that time. A training image's patient can exclude rows."""
+        self._patient_digests: frozenset[bytes] = frozenset()
+        """`hash_current_patients(_patient_files)` at that time."""
 
     def check_dataset(self) -> None:
         """Raise if it does not load. A loaded one is kept, so a repeated offer repeats no slow load."""
@@ -57,6 +68,10 @@ class ValidationPass:
 
     def run_validation(self, request: wire.ValidationRequest) -> Generator[None, None, wire.ValidationReply]:
         if request.first_row == 0:
+            allow_label_updates()
+            files = self._source.labels_files
+            if hash_current_patients(files) != hash_loaded_patients(files):
+                self._source.invalidate_task_datasets()  # `load_dataset` may store the validation side.
             self._splits.apply_ledger_rules(request.split_context)
             self.__dict__.pop("_validation_loader", None)
             self._filter = None
@@ -99,7 +114,7 @@ class ValidationPass:
                     describe_row(loader.dataset, min(skipped_rows)),
                     skip_reason,
                 )
-        self._checksums.finish_reply(request, total_rows)
+        self._checksums.finish_reply(request, total_rows, self._patient_digests)
         return wire.ValidationReply(
             request.evaluation_id,
             request.first_row,
@@ -116,7 +131,10 @@ class ValidationPass:
     def compare_upload(self, upload_id: int) -> Iterator[bool]:
         """Yield whether each further chunk of an upload is unchanged. Raise `DataError` during an outage."""
         loader = self._validation_loader
-        if loader and count_corrections(self._labels_files) != self._correction_count:
+        if loader and (
+            count_corrections(self._labels_files) != self._correction_count
+            or self._checksums.has_other_patients(upload_id, hash_current_patients(self._patient_files))
+        ):
             yield False  # The next upload loads the dataset again.
             return
 
@@ -145,6 +163,8 @@ class ValidationPass:
                 files.append(file)
         files = files or self._source.labels_files  # A wrapper may hide those of a stored split.
         self._labels_files, self._correction_count = files, sum(file.correction_count for file in files)
+        self._patient_files = [*files, *self._source.labels_files]
+        self._patient_digests = hash_current_patients(self._patient_files)
         self._fingerprints, self._ids = compute_signature(loader).fingerprints, self._list_ids(loader)
         if self._salt is not None:
             self._keys = ResultKeys(self._source, dataset, self._salt)
