@@ -341,3 +341,8 @@ at 3219e548, dropped no sample and passed their audits. Each three had equal bat
 | A power loss damages `progress-*` | fixed | They are synced; the same test and journal file |
 | A power loss tears a record during its write | inherent | In this format it equals a corrupt record of a sent reply. The lookup says "unknown"; docs/reference/audit.md |
 | A power loss drops `sample-orders` while data without ids changes | fixed | It caused a refusal. tests/client/test_record_files.py; journal/bugs/power-loss-drops-order-record.md |
+| evaluation_ignores_corrected_training_patient | fixed | tests/client/test_patient_changes.py; journal/bugs/corrected-training-patient-is-ignored.md |
+| stored_validation_ignores_corrected_patients | fixed | The same test and journal file |
+| A corrected DICOM header or Task's group of a trained sample | open | It can be missed until the next inventory; tests/known_issues/test_patient_limits.py |
+| restart_in_dicom_outage_drops_healthy_samples | fixed | tests/client/test_patient_changes.py; journal/bugs/dicom-outage-moves-split.md |
+| start_in_dicom_outage_trains_validation_patients | open | No fix was tried. The same journal file; tests/known_issues/test_patient_limits.py |
