@@ -12,4 +12,4 @@ Searching the start directory again would bring back [another bug](local-module-
 
 **Cost.** None. The first case still shows the hold if the column is added in a pause; the README lists that.
 
-**Test.** The second case with `--pythonpath`, on real processes. No automated test covers these sentences.
+**Test.** The second case with `--pythonpath`, on real processes. The first is an `xfail` in tests/known_issues/test_patient_changes.py.
