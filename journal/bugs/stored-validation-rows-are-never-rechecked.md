@@ -17,3 +17,9 @@ ledger entry, and the client uploads again. Replies have fixed offsets, so a par
 **Cost.** Not measured. At most another tenth of a client's time. An upgraded client has no checksums, and uploads its validation rows once more.
 
 **Tests.** tests/client/test_validation_recheck.py, and `test_evaluation_uses_validation_labels_that_changed_after_their_upload` in the simulation, also with the loss of the leader's disk.
+
+## During the final evaluation
+
+A lead of an independent test of the clients. Rechecks ended with the last step. If the final evaluation waited for another clinic, a new leader read the stored rows again, with labels
+that had been corrected long before. Rechecks now continue while `may_read_rows` holds. Rows that an evaluation has already read stay in its result.
+The cost is one recheck in each interval of that wait. `test_validation_rows_are_withdrawn_while_the_final_evaluation_waits` reproduces it in the simulation. On real processes with one replica (case `final_evaluation_keeps_withdrawn_rows`), only the missing withdrawal was reproduced, and no obsolete result.

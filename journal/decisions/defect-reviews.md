@@ -189,6 +189,14 @@ at 3219e548, dropped no sample and passed their audits. Each three had equal bat
 | snapshot_makes_task_array_unresizable | fixed | `test_load_can_resize_an_array_and_close_a_mapping` |
 | snapshot_retains_evicted_cache_entries | fixed | `test_snapshot_does_not_retain_an_evicted_cache_entry`. A cache that a dataset method itself changes is still copied once for each open epoch. |
 | A table that no snapshot restores, such as a file | open | Fixed unless a split is redrawn. Then a shift is detected if the targets follow from `labels.csv`, and costs samples. journal/bugs/table-in-a-file-shifts-rare-targets.md; README; two xfail tests |
+| invalid_labels_file_blocks_withdrawal | fixed | tests/client/test_invalid_labels_file.py; journal/bugs/invalid-labels-file-blocks-withdrawal.md |
+| A client that cannot load its dataset, as after a restart with an invalid CSV, compares no stored rows | needs a feature | It is an outage, which only the client's log names until a request fails. docs/reference/offline-clients.md; the same journal file |
+| repeated_export_postpones_corrections | fixed | tests/data/test_labels_file.py; journal/bugs/appended-rows-postpone-withdrawal.md |
+| A reused inode makes two renames look like a rewrite in place | inherent | Every second rename reused the inode, and `stat` has no field that distinguishes them. A removal then waits 30 s or 5 minutes, once; docs/reference/image-data.md. The inode's generation, which only some file systems report, was not tried. |
+| A clinic outside its own hours withdraws nothing | needs a feature | On real processes, 3 deleted images trained 9 times. The policy promises that the client computes and transfers nothing then, so a comparison needs an exception that the clinic chooses. docs/reference/offline-clients.md |
+| A clinic that has revoked its approval withdraws nothing | inherent | By reading: a comparison runs the revoked code. The manual says that its rows stay until it departs. |
+| Stored validation rows are not rechecked while the final evaluation waits | fixed | tests/simulations/cluster/test_offline_clients.py; journal/bugs/stored-validation-rows-are-never-rechecked.md |
+| `--leave` fails if the Task cannot be imported | fixed | tests/deployment/test_task_delivery.py; journal/bugs/leave-needs-importable-task.md |
 
 ## Validation
 

@@ -144,6 +144,13 @@ def test_client_fails_before_it_connects(deployment, tmp_path):
         assert "no leader announced a run" in result.stderr
 
 
+def test_leave_connects_without_an_importable_task(deployment, tmp_path):
+    arguments = ["--bundle", deployment.bundles / "clients" / "North", "--state-dir", tmp_path, "--leave"]
+    with mock.patch("gpsl.logs.configure_logging"):
+        result = run_gpsl("client", *arguments, "--task", "absent_module:Task", "--timeout", 0.1, exit_code=1)
+    assert "no leader announced a run" in result.stderr
+
+
 def test_client_refuses_the_records_of_another_client(deployment, tmp_path):
     records = REPOSITORY_ROOT / "tests" / "compatibility" / "c82dd08" / "output" / "records" / "0"
     shutil.copytree(records, tmp_path / "state" / "records")

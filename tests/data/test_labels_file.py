@@ -126,6 +126,19 @@ def test_append_restarts_the_wait_only_if_it_restores_a_row(tmp_path, rows, monk
     assert list_labels(dataset) == ([0] * 4 if restores_row else [None, None, 0, 0])
 
 
+@pytest.mark.parametrize("removes_other_row", [False, True])
+def test_repeated_export_restarts_the_wait_only_if_it_lacks_other_rows(
+    tmp_path, rows, monkeypatch, removes_other_row
+):
+    dataset = ImageDataset(tmp_path, CLASSES)
+    rewrite_labels(tmp_path, rows[1:], 3)
+    assert list_labels(dataset) == [0] * 4
+    monkeypatch.setattr(labels_file, "time", mock.Mock(monotonic=lambda: time.monotonic() + 29))
+    monkeypatch.setattr(labels_file, "_updates_allowed_at", 0.0)
+    rewrite_labels(tmp_path, rows[1 + removes_other_row :], 3)
+    assert list_labels(dataset) == ([0] * 4 if removes_other_row else [None, 0, 0, 0])
+
+
 def test_file_of_this_process_is_read_at_once(tmp_path, rows, monkeypatch):
     monkeypatch.setattr(file_writes, "MIN_FILE_AGE_S", 600.0)
     ImageDataset(tmp_path, CLASSES)

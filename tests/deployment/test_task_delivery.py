@@ -163,6 +163,23 @@ def test_client_without_a_task_reports_its_policy(tmp_path, monkeypatch):
 
 
 @pytest.mark.slow
+def test_client_that_cannot_import_the_delivered_task_can_leave(tmp_path, monkeypatch):
+    write_task(tmp_path, "first", f"import os\nassert 'IS_TASK_BROKEN' not in os.environ\n{TASK_SOURCE}")
+    with Deployment(tmp_path, 1, ["limiting"]) as deployment:
+        deployment.start_replica(0)
+        start_client(deployment, "limiting")
+        deployment.wait_for_leader()
+        options = *list_task_options(deployment, "first", 4), "--no-check", "--pause-at", 1
+        deployment.run_operator("run", "start", *options)
+        deployment.run_operator("run", "wait", "--step", 1)
+        deployment.terminate_nodes("limiting")
+        monkeypatch.setenv("IS_TASK_BROKEN", "1")
+        deployment.start_client("limiting", "--policy", tmp_path / "limiting.toml", "--leave")
+        assert deployment.processes["limiting"].wait() == 0, deployment.read_log("limiting")
+        assert "importing task 'first:DeliveredTask' failed" in deployment.read_log("limiting")
+
+
+@pytest.mark.slow
 def test_revoked_package_computes_no_further_step_until_it_is_approved_again(tmp_path):
     write_task(tmp_path, "first")
     with Deployment(tmp_path, 1, ["approving"]) as deployment:

@@ -117,7 +117,7 @@ def run_client(
     )
     configure_logging("client")
     directory = WorkingDirectory()
-    if restart_state is None and policy.task_source == "local":
+    if restart_state is None and policy.task_source == "local" and not leave:
         delivery_hint = 'pass a --policy whose task_source is not "local"'
         try:
             with directory, _explain_missing_task(client_config.task_name, delivery_hint):

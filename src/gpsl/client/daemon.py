@@ -224,7 +224,8 @@ class _SingleRunRunner(_LoggingRunner):
         if self._package_id not in (None, compute_package_id(announcement.settings)):
             return "the run has another Task package"
         if self._import_error:
-            return "the import of the Task has failed" if time.monotonic() >= self._import_retry_at else ""
+            is_retry_due = time.monotonic() >= self._import_retry_at and not self.protocol.is_leaving
+            return "the import of the Task has failed" if is_retry_due else ""
         if announcement.code_key != self._served_code and TASK_MODULES.has_changed_files():
             return "the Task's files have changed"
         return ""

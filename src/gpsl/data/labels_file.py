@@ -120,6 +120,7 @@ class LabelsFile:
         self._updated_at = _updates_allowed_at
         self._write_count = TASK_MODULES.get_write_count(path)
         self._last_error = ""
+        self._invalid_version: FileVersion | None = None
 
     @functools.cached_property
     def table_digest(self) -> bytes:
@@ -147,6 +148,10 @@ class LabelsFile:
 
     def has_new_version(self) -> bool:
         return self._is_replaced(self._first_version)
+
+    def is_missing_or_invalid(self) -> bool:
+        self._read_new_version()
+        return read_version(self._path) in (None, self._invalid_version)
 
     def is_removed(self, path: str) -> bool:
         """The Task may have added leading directories to `path`, or removed some."""
@@ -177,8 +182,10 @@ class LabelsFile:
             self._pending_table, version = None, read_version(self._path)
             try:
                 if result := self._try_read_table(version):
+                    self._invalid_version = None
                     self._set_pending_table(*result)
             except ConfigurationError as error:
+                self._invalid_version = version
                 if not isinstance(error.__cause__, OSError):
                     self._read_version = version
                 if str(error) != self._last_error:
@@ -212,15 +219,14 @@ class LabelsFile:
     def _set_pending_table(self, table: LabelTable, version: FileVersion | None) -> None:
         """A removal waits if the file was rewritten in place, because the writer may be invisible.
 
-        An append that restores no row does not restart the wait.
+        A later version that lacks the same rows, after an append or an export, does not restart the wait.
         """
-        former, applied, paths = self._read_version, self._applied_version, set(table.paths)
+        applied, paths = self._applied_version, set(table.paths)
         is_in_place = version and applied and version.inode == applied.inode
         removals = self._path_set - self._removed_paths - paths if is_in_place else set()
-        has_grown = version and former and version.byte_count > former.byte_count
         if not removals:
             self._pending_until = 0.0
-        elif not (has_grown and removals == self._pending_removals):
+        elif removals != self._pending_removals:
             min_age_s = MIN_OPEN_FILE_AGE_S if self._last_path in paths else MIN_TRUNCATED_FILE_AGE_S
             self._pending_until = time.monotonic() + min_age_s - get_write_monitor(self._path).measure_age_s()
         self._pending_table, self._read_version, self._pending_removals = table, version, removals

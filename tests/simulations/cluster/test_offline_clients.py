@@ -4,8 +4,10 @@ from dataclasses import replace
 
 import pytest
 
+from gpsl.errors import TaskError
 from gpsl.ledger import commands
 from gpsl.protocol import operator_messages as api
+from gpsl.replica.coordinator.prefetch import rechecks
 from gpsl.settings import RunSettings, convert_toml
 from tests.simulations.cluster import model
 from tests.simulations.cluster.faults import ClusterFaultInjector
@@ -95,6 +97,29 @@ def test_evaluation_uses_validation_labels_that_changed_after_their_upload(monke
     (evaluation,) = select_commands(records, commands.RecordEvaluation)
     assert simulation.coverage["withdrawn validation rows"] == 1 and not evaluation.missing_clients
     assert records[-1].time < 200
+
+
+def test_validation_rows_are_withdrawn_while_the_final_evaluation_waits(monkeypatch):
+    """Client 1 uploads no validation rows in time, and a new leader evaluates the stored ones again."""
+    get_labels, run_validation = model.get_validation_labels, HashWorker.run_validation
+
+    def delay_validation(worker, request):
+        if worker._index == 1 and worker._client.simulation.cluster.scheduler.now < 20:
+            raise TaskError("the validation pass failed")
+        return (yield from run_validation(worker, request))
+
+    def schedule_change(simulation):
+        schedule = simulation.cluster.scheduler.schedule
+        schedule(70, monkeypatch.setattr, model, "get_validation_labels", lambda c: get_labels(c)[c == 2 :])
+        schedule(150, lambda: simulation.cluster.get_leader().replace_disk())
+        schedule(152, lambda: [node.start() for node in simulation.cluster.nodes if not node.process])
+
+    monkeypatch.setattr(HashWorker, "run_validation", delay_validation)
+    monkeypatch.setattr(rechecks, "get_recheck_interval_s", lambda _: 30.0)
+    simulation, records = run_timetable([[(0, 500)], [(0, 20), (170, 500)], [(25, 500)]], schedule_change)
+    (evaluation,) = select_commands(records, commands.RecordEvaluation)
+    assert simulation.coverage["withdrawn validation rows"] == 1 and not evaluation.missing_clients
+    assert 170 < records[-1].time < 200
 
 
 def test_paused_run_resumes_without_the_clients_that_have_uploaded():

@@ -31,7 +31,14 @@ from gpsl.client.datasets.sample_errors import describe_kind, iterate_causes
 from gpsl.client.datasets.sample_list import SampleListChangedError
 from gpsl.client.package_confirmations import PackageConfirmations, UnconfirmedPackageError
 from gpsl.client.policy import PolicyError
-from gpsl.errors import SAMPLE_LIST_CHANGED, ConfigurationError, DataError, DatasetLoadError, GpslError
+from gpsl.errors import (
+    SAMPLE_LIST_CHANGED,
+    ConfigurationError,
+    DataError,
+    DatasetLoadError,
+    GpslError,
+    TaskError,
+)
 from gpsl.ledger.chain import ChainError
 from gpsl.ledger.commands import Allocation, InvalidatedWindowRange
 from gpsl.protocol import client_messages as wire
@@ -329,7 +336,7 @@ class ClientProtocol:
             self._masker.begin_run(announcement.run_id)
         try:
             self._worker = self._worker or self._environment.open_worker(announcement)
-        except ConfigurationError as error:
+        except (ConfigurationError, TaskError) as error:
             if not self._is_leaving:
                 raise
             self._environment.report_failure(error)

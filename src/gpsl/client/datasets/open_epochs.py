@@ -8,6 +8,7 @@ variable or a file. The client does not search for such changes. Instead:
 - Without ids, they come from the first dataset, because the data may have grown. A repeated call must give
   the same order, and the `UseLog` refuses a row that has moved.
 - If the call has read other labels files than the former one, a `DatasetMatcher` decides instead.
+- If it fails while a labels file is missing or invalid, the epoch keeps its dataset, unless a probe differs.
 """
 
 import contextlib
@@ -357,9 +358,23 @@ class OpenEpochs:
         if is_current and data.source is not self.source and not self.source.has_shared_task:
             self._restore_adopted_variables(data)
         if not is_current or self._has_changed(data):
-            self._repeat_load(data)
+            try:
+                self._repeat_load(data)
+            except DatasetLoadError:
+                is_invalid = any(file.is_missing_or_invalid() for file in data.labels_files)
+                if not (is_invalid and self._try_keep_dataset(data)):
+                    raise
         data.call_count = self.source.call_count
         return data
+
+    def _try_keep_dataset(self, data: EpochData) -> bool:
+        """Select `data` without a load, if its probes are unchanged once its variables are restored."""
+        _restore_variables(data)
+        if self._has_changed(data) or data.list_changed_target_probes():
+            return False
+        self.source.set_last_loaded(data.epoch)
+        data.source.labels_files, data.needs_load = data.labels_files, False
+        return True
 
     def _restore_adopted_variables(self, data: EpochData) -> None:
         """A load of the present instance of the Task, for validation, may have read other tables."""

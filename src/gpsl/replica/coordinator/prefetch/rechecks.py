@@ -20,7 +20,7 @@ from gpsl.protocol.stored_rows import (
     limit_void_positions,
 )
 from gpsl.replica.coordinator.prefetch.prefetcher import Prefetcher
-from gpsl.replica.coordinator.prefetch.streams import get_first_rank
+from gpsl.replica.coordinator.prefetch.streams import get_first_rank, may_read_rows
 from gpsl.replica.coordinator.prefetch.validation_streams import find_complete_stream
 from gpsl.replica.coordinator.proposer import Proposer
 from gpsl.replica.coordinator.step.row_changes import Leader, RowChanges
@@ -60,7 +60,7 @@ class Rechecks:
         stored_ranks += (
             StoredRanks(upload.allocation, [], 0)
             for upload in run.validation_uploads.get(client, ())
-            if not run.is_finished and find_complete_stream(self._prefetcher.store, client, upload)
+            if may_read_rows(run) and find_complete_stream(self._prefetcher.store, client, upload)
         )
         epoch, dropped_positions = run.epoch.index if run.epoch else 0, run.dropped_positions.get(client, [])
         replaced_positions = run.replaced_positions.get(client, [])
@@ -81,7 +81,7 @@ class Rechecks:
         client_count = len(self._proposer.committed.clients)
         interval_s = get_recheck_interval_s(self._run.settings.cluster.departure_timeout_s)
         stop = self._due_client + client_count * min(1.0, (now - self._last_tick_time) / interval_s)
-        for client in () if self._run.is_finished else range(int(self._due_client), int(stop)):
+        for client in range(int(self._due_client), int(stop)) if may_read_rows(self._run) else ():
             self.send_progress(client % client_count)
         self._last_tick_time, self._due_client = now, stop
         if now >= self._last_window_recheck_time + interval_s / 2:
