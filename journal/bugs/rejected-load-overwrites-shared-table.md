@@ -30,13 +30,18 @@ Labels are accepted column by column, and copied from several datasets if those 
 | `snapshot_makes_task_tensor_unresizable` | A client crashed, because `Tensor.numpy` had fixed the size of a tensor that the Task used with `out=`. | The snapshot clones it. |
 | `snapshot_acts_with_constant_labels` | A load that opened one table twice looked like a change. | Equal digests count once. |
 | `snapshot_restores_closed_file` | A closed file was restored, so no sample was readable. | The restoration is undone if the last load's variables make more probes readable. Only the probes then guard a shared table. |
-| `snapshot_restores_closed_file_of_one_part` | One readable probe kept the restoration, and the run stalled. | The sets of readable probes are compared. A closed file or `mmap` is never restored, since no probe may read it. |
-| `snapshot_makes_task_array_unresizable` | `ndarray.resize` and `mmap.close` counted the snapshot's reference, and the run stalled. | After that error, the snapshots are discarded and the load is repeated. Only the probes then guard a shared table. A weak reference would not do: `resize` refuses that too. |
+| `snapshot_restores_closed_file_of_one_part` | One readable probe kept the restoration, and the run stalled. | The sets of readable probes are compared. |
+| `snapshot_makes_task_array_unresizable` | `ndarray.resize` and `mmap.close` counted the snapshot's reference, and the run stalled. | An array that only one variable refers to is kept by value, and restored as a new array. A weak reference would not do: `resize` refuses that too. |
 | `snapshot_retains_evicted_cache_entries` | 80 images of a cache of 20 were alive. | The snapshot became an undo log. It had held a copy of every container. |
+| `repeated_load_keeps_stale_table` | Samples trained with their neighbour's target. An earlier fix repeated the load after `resize` had failed, and the second call found a half-updated cache. | The retry is removed. |
+| `restored_offsets_index_new_file` | Targets shifted. An earlier fix skipped a closed file, but restored its offsets. | A snapshot is restored whole, or not at all. |
+| `resize_of_task_attribute_stalls_run` | `resize` failed for an attribute of the Task, as in 0.5.0: the check for replaced attributes referred to it. | That check keeps unshared arrays by value too, which copies up to 8 MiB for each load. |
 
 **Open.** Each has a README line.
 
 - A table in a file, in a library's object that is changed in place, or in a larger array that is overwritten, is not restored. Above 16 simulated clients, only attributes are. [Only probes guard these](table-in-a-file-shifts-rare-targets.md).
+- A reference still blocks `resize` of an array beyond 8 MiB in total, in a tuple, or with an alias that the load drops first, and `close` of an `mmap` with a view. Without it, a replaced table would not be restored, and targets could shift unnoticed. Two `xfail` tests show it.
+- A closed file that no probe reads is restored, so the samples that read it are unreadable. It has an `xfail` test.
 - After a continuation, a rejected correction does not reach the stored validation split. It has an `xfail` test.
 
 **Tests.** tests/client/test_label_changes.py and tests/client/test_repeated_load.py.

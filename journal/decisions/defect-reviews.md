@@ -185,8 +185,10 @@ at 3219e548, dropped no sample and passed their audits. Each three had equal bat
 | continuation_validates_obsolete_labels | fixed | `test_continued_epoch_without_ids_corrects_the_stored_validation_split`. After a redrawn split it is open (xfail). |
 | removal_of_added_row_rejects_corrections | fixed | `test_removal_of_an_added_row_does_not_reject_corrections` |
 | caching_wrapper_misses_corrections | fixed | journal/bugs/table-in-a-file-shifts-rare-targets.md; `test_caching_wrapper_keeps_its_samples_through_removed_rows`. A cache that hides the order of its rows is open (xfail). |
-| snapshot_restores_closed_file_of_one_part | fixed | journal/bugs/rejected-load-overwrites-shared-table.md; `test_closed_resource_of_one_part_is_not_restored`. A closed object that is no file or `mmap` is found only by a probe. |
-| snapshot_makes_task_array_unresizable | fixed | `test_load_can_resize_an_array_and_close_a_mapping` |
+| snapshot_restores_closed_file_of_one_part | fixed | journal/bugs/rejected-load-overwrites-shared-table.md; `test_closed_resource_of_one_part_is_not_restored`. Open if no probe reads the closed object: `test_closed_file_that_no_probe_reads_is_not_restored`. |
+| snapshot_makes_task_array_unresizable | fixed | `test_unshared_array_is_restored_and_stays_resizable`. Open for a large or shared array, and for an `mmap`: `test_array_above_the_copy_limit_stays_resizable`, `test_load_can_resize_an_array_and_close_a_mapping`. |
+| repeated_load_keeps_stale_table, resize_of_task_attribute_stalls_run | fixed | `test_load_that_resizes_an_array_is_not_repeated` |
+| restored_offsets_index_new_file | fixed | `test_offsets_are_not_restored_without_their_file` |
 | snapshot_retains_evicted_cache_entries | fixed | `test_snapshot_does_not_retain_an_evicted_cache_entry`. A cache that a dataset method itself changes is still copied once for each open epoch. |
 | A table that no snapshot restores, such as a file | open | Fixed unless a split is redrawn. Then a shift is detected if the targets follow from `labels.csv`, and costs samples. journal/bugs/table-in-a-file-shifts-rare-targets.md; README; two xfail tests |
 | invalid_labels_file_blocks_withdrawal | fixed | tests/client/test_invalid_labels_file.py; journal/bugs/invalid-labels-file-blocks-withdrawal.md |

@@ -11,8 +11,9 @@ import pytest
 import torch
 from torch.utils.data import ConcatDataset, Subset
 
-from gpsl.client.datasets.task_snapshot import TaskSnapshots
+from gpsl.client.datasets.task_snapshot import MAX_ARRAY_BYTES, TaskSnapshots
 from gpsl.data.labels_file import hash_tables
+from gpsl.errors import DatasetLoadError
 from tests.client.test_label_changes import Clinic, Wrapper, load_images, split_randomly
 from tests.client.test_sample_identity import open_epoch, request_rows
 from tests.client.test_worker import start_worker
@@ -95,7 +96,18 @@ def test_closed_resource_of_one_part_is_not_restored(tmp_path, kind, reader_rows
     resource.close()
 
 
-@pytest.mark.parametrize("kind", ["array", "mmap"])
+@pytest.mark.parametrize(
+    "kind",
+    [
+        "array",
+        pytest.param(
+            "mmap",
+            marks=pytest.mark.xfail(
+                strict=True, raises=DatasetLoadError, reason="a snapshot refers to the view"
+            ),
+        ),
+    ],
+)
 def test_load_can_resize_an_array_and_close_a_mapping(tmp_path, kind):
     def load_dataset(_):
         images = load_images(tmp_path, "labels.csv")
@@ -110,6 +122,47 @@ def test_load_can_resize_an_array_and_close_a_mapping(tmp_path, kind):
 
     buffers = {"array": np.zeros(0), "mmap": mmap.mmap(-1, 64)}
     assert request_epoch_after_an_export(tmp_path, load_dataset).labels
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a probe shows that a closed file is read")
+def test_closed_file_that_no_probe_reads_is_not_restored(tmp_path):
+    class FileReader(Wrapper):
+        def __getitem__(self, index):
+            if index == 2:
+                file.seek(0)
+            return self.images[index]
+
+    def load_dataset(_):
+        nonlocal file
+        file.close()
+        file = io.BytesIO()
+        return split_randomly(FileReader(load_images(tmp_path, "labels.csv")))
+
+    file = io.BytesIO()
+    assert hasattr(request_epoch_after_an_export(tmp_path, load_dataset), "labels")
+
+
+def test_offsets_are_not_restored_without_their_file(tmp_path):
+    class OffsetReader(Wrapper):
+        def __getitem__(self, index):
+            path = self.images.sample_ids[index]
+            file.seek(offsets[path])
+            if file.readline() != f"{path}\n":
+                misread_paths.append(path)
+            return self.images[index]
+
+    def load_dataset(_):
+        nonlocal file, offsets
+        file.close()
+        file, offsets, images = io.StringIO(), {}, load_images(tmp_path, "labels.csv")
+        for path in images.sample_ids:
+            offsets[path] = file.tell()
+            file.write(f"{path}\n")
+        return split_randomly(OffsetReader(images))
+
+    file, offsets, misread_paths = io.StringIO(), {}, []
+    assert request_epoch_after_an_export(tmp_path, load_dataset).labels
+    assert not misread_paths
 
 
 def test_snapshot_does_not_retain_an_evicted_cache_entry():
@@ -141,3 +194,68 @@ def test_table_that_validation_overwrites_first_is_restored(tmp_path):
     source.call_load_dataset(0, 0)
     source.snapshots.restore_snapshot(snapshot)
     assert (task.table, task.validation_table) == ("first", "current")
+
+
+@pytest.mark.parametrize("is_attribute", [False, True])
+def test_load_that_resizes_an_array_is_not_repeated(tmp_path, is_attribute):
+    def load_dataset(_):
+        calls.append(len(calls))
+        tables["targets"].resize(len(calls))
+        return load_images(tmp_path, "labels.csv")
+
+    Clinic(tmp_path, 0)
+    calls, tables = [], {"targets": np.zeros(0)}
+    source = start_worker(tmp_path, load_dataset=load_dataset)._source
+    if is_attribute:
+        tables = vars(source.engine.task)
+        tables["targets"] = np.zeros(0)
+    calls.clear()
+    for _ in range(3):
+        source.call_load_dataset(0, 0)
+    assert calls == [0, 1, 2]
+
+
+@pytest.mark.parametrize("change", ["resize", "overwrite", "replace"])
+@pytest.mark.parametrize("container_type", [dict, list])
+def test_unshared_array_is_restored_and_stays_resizable(container_type, change):
+    tables = {0: np.zeros(4)} if container_type is dict else [np.zeros(4)]
+    task, snapshots, history = types.SimpleNamespace(tables=tables), TaskSnapshots(), []
+    for load_index in range(1, 4):
+        with snapshots.track_changes(task, 6):
+            if change == "resize":
+                tables[0].resize(4 + load_index)
+            elif change == "replace":
+                tables[0] = None  # The next array may get the same id.
+                tables[0] = np.zeros(4)
+            tables[0][:] = load_index
+        history.append((snapshots.create_snapshot(task, 6), tables[0].tolist()))
+        for snapshot, expected in [*history, *reversed(history)]:
+            snapshots.restore_snapshot(snapshot)
+            assert tables[0].tolist() == expected
+
+
+def test_shared_array_is_restored_in_place():
+    task, snapshots = types.SimpleNamespace(table=np.zeros(4)), TaskSnapshots()
+    snapshot, alias = snapshots.create_snapshot(task, 6), task.table
+    with snapshots.track_changes(task, 6):
+        task.table[:] = 1
+    snapshots.restore_snapshot(snapshot)
+    assert task.table is alias and not alias.any()
+
+
+def test_replaced_array_above_the_copy_limit_is_restored():
+    task, snapshots = types.SimpleNamespace(table=np.zeros(MAX_ARRAY_BYTES + 1, bool)), TaskSnapshots()
+    snapshot = snapshots.create_snapshot(task, 6)
+    with snapshots.track_changes(task, 6):
+        task.table = np.ones(1, bool)
+    snapshots.restore_snapshot(snapshot)
+    assert len(task.table) == MAX_ARRAY_BYTES + 1
+
+
+@pytest.mark.xfail(strict=True, raises=ValueError, reason="only a reference can restore a large array")
+def test_array_above_the_copy_limit_stays_resizable():
+    task, snapshots = types.SimpleNamespace(table=np.zeros(MAX_ARRAY_BYTES + 1, bool)), TaskSnapshots()
+    snapshot = snapshots.create_snapshot(task, 6)
+    with snapshots.track_changes(task, 6):
+        task.table.resize(1)
+    snapshots.restore_snapshot(snapshot)

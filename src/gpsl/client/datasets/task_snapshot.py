@@ -3,17 +3,16 @@
 A snapshot is an undo log. Before each later call of a dataset method, the client takes shallow copies of the
 namespaces, containers and arrays that the Task's own code can reach, and keeps those that the call changes.
 It restores only the entries that a later load has changed, so other state of the Task stays current.
+A reference makes `ndarray.resize` fail, so `detach_arrays` removes those that it can.
 """
 
 import collections
 import contextlib
-import io
-import mmap
 import sys
 import types
 import weakref
 from collections.abc import Callable, Iterable, Iterator
-from typing import Any, TypeVar
+from typing import Any
 
 import numpy as np
 import torch
@@ -25,8 +24,23 @@ MAX_SEARCHED_ITEM_COUNT = 1024
 MAX_ARRAY_BYTES = 8 * 2**20
 """For all arrays of one snapshot."""
 _MISSING = object()
+_UNSHARED_REFERENCE_COUNT = 3
+"""The Task's variable, `_EntriesCopy.entries`, and the argument of `sys.getrefcount`."""
 
-T = TypeVar("T")
+
+class _DetachedArray:
+    """The values of an array that only one variable refers to, so that a copy can replace it."""
+
+    def __init__(self, array: Any) -> None:
+        self.array_id, self.values = id(array), array.copy("K")
+
+    def is_unchanged(self, current: Any) -> bool:
+        return (
+            id(current) == self.array_id  # A new object may have the id of a freed one.
+            and type(current) is np.ndarray
+            and (current.shape, current.dtype) == (self.values.shape, self.values.dtype)
+            and current.tobytes() == self.values.tobytes()
+        )
 
 
 class _EntriesCopy:
@@ -36,14 +50,30 @@ class _EntriesCopy:
         self.owner = owner
         self.entries = self._read_entries()
 
+    def detach_arrays(self, max_byte_count: int) -> int:
+        """Replace the references to unshared arrays with their values. Return the copied byte count."""
+        entries, byte_count = self.entries, 0
+        if len(entries) > MAX_SEARCHED_ITEM_COUNT:
+            return 0
+        for key in list(entries) if isinstance(entries, dict) else range(len(entries)):
+            if (
+                type(entries[key]) is np.ndarray
+                and entries[key].flags.owndata
+                and sys.getrefcount(entries[key]) == _UNSHARED_REFERENCE_COUNT
+                and byte_count + entries[key].nbytes <= max_byte_count
+            ):
+                byte_count += entries[key].nbytes
+                entries[key] = _DetachedArray(entries[key])
+        return byte_count
+
     def find_changed_keys(self) -> set[Any]:
         former, current = self.entries, self._read_entries()
         if isinstance(former, list):
             if len(former) != len(current):
                 return set(range(max(len(former), len(current))))
-            return {index for index, value in enumerate(current) if value is not former[index]}
+            return {index for index, value in enumerate(current) if _is_changed(former[index], value)}
         keys = former.keys() | current.keys()
-        return {key for key in keys if former.get(key, _MISSING) is not current.get(key, _MISSING)}
+        return {key for key in keys if _is_changed(former.get(key, _MISSING), current.get(key, _MISSING))}
 
     def get_value_pair(self, other: "_EntriesCopy", key: Any) -> tuple[Any, Any]:
         if isinstance(self.entries, list):
@@ -53,10 +83,13 @@ class _EntriesCopy:
     def restore_keys(self, keys: set[Any]) -> None:
         owner, entries = self.owner, self.entries
         if isinstance(entries, dict):
-            keys = {key for key in keys if not _is_closed_file(entries.get(key))}
+            entries = entries | {key: _build_value(entries[key]) for key in keys & entries.keys()}
         if isinstance(owner, list):
             is_resized = len(owner) != len(entries)
-            owner[:] = [value if is_resized or i in keys else owner[i] for i, value in enumerate(entries)]
+            owner[:] = [
+                _build_value(value) if is_resized or i in keys else owner[i]
+                for i, value in enumerate(entries)
+            ]
         elif isinstance(owner, type | types.CellType):
             for key in keys & entries.keys():
                 setattr(owner, key, entries[key])
@@ -106,7 +139,8 @@ class _ArrayCopy:
 class _VariableCopies:
     """Copies all that `task` reaches. It refers to the Task's objects, so it must be short-lived."""
 
-    def __init__(self, task: object, max_depth: int) -> None:
+    def __init__(self, task: object, max_depth: int, is_detached: bool = False) -> None:
+        self._is_detached = is_detached
         self._packages = {base.__module__.partition(".")[0] for base in type(task).__mro__}
         self.copies: dict[int, _EntriesCopy | _ArrayCopy] = {}
         """By the id of their owner."""
@@ -144,6 +178,8 @@ class _VariableCopies:
         if not is_copied:
             return ()
         self.copies[id(value)] = copy = _EntriesCopy(value)
+        if self._is_detached:
+            self._array_byte_count += copy.detach_arrays(MAX_ARRAY_BYTES - self._array_byte_count)
         if len(entries := copy.entries) > MAX_SEARCHED_ITEM_COUNT:
             return list(bases)
         if isinstance(entries, dict):
@@ -197,36 +233,22 @@ class TaskSnapshots:
     @contextlib.contextmanager
     def track_changes(self, task: object, max_depth: int, is_reverted: bool = True) -> Iterator[None]:
         """Without `is_reverted`, an entry is restored only if a load changes it too."""
-        copies = _VariableCopies(task, max_depth).copies if self._snapshots else {}
+        copies = _VariableCopies(task, max_depth, is_detached=True).copies if self._snapshots else {}
         try:
             yield
-        except Exception as error:
-            if _is_buffer_in_use(error):
-                _restore_deleted_entries(copies.values())
-            raise
         finally:
             while copies:  # The traceback of an error must not keep them.
                 if keys := (copy := copies.popitem()[1]).find_changed_keys():
                     self._add_change(copy, keys if is_reverted else set())
-
-    def call_with_retry(self, load: Callable[[], T]) -> T:
-        """If `load` cannot resize or close a buffer that a copy may refer to, repeat it without snapshots."""
-        try:
-            return load()
-        except Exception as error:
-            if not (self._snapshots and _is_buffer_in_use(error)):
-                raise
-        while self._snapshots:
-            snapshot = self._snapshots.pop()
-            snapshot.copies, snapshot.changed_keys = {}, {}
-        return load()
 
     def restore_snapshot(self, snapshot: TaskSnapshot | None) -> None:
         if snapshot:
             for owner_id, keys in snapshot.changed_keys.items():
                 copy = snapshot.copies[owner_id]
                 with contextlib.suppress(TypeError, RuntimeError):  # The tensor now requires a gradient.
-                    self._add_change(type(copy)(copy.owner), keys)
+                    if isinstance(current := type(copy)(copy.owner), _EntriesCopy):
+                        current.detach_arrays(MAX_ARRAY_BYTES)
+                    self._add_change(current, keys)
                 copy.restore_keys(keys)
 
     def _add_change(self, former: _EntriesCopy | _ArrayCopy, keys: set[Any]) -> None:
@@ -238,22 +260,21 @@ class TaskSnapshots:
                     snapshot.changed_keys.setdefault(owner_id, set()).update(keys)
 
 
-def _is_buffer_in_use(error: Exception) -> bool:
-    return isinstance(error, BufferError) or (isinstance(error, ValueError) and "cannot resize" in str(error))
+def watch_attributes(task: object) -> Callable[[], bool]:
+    """Return a function that tells whether an attribute of `task` has another value since this call."""
+    copy = _EntriesCopy(task)
+    copy.detach_arrays(MAX_ARRAY_BYTES)
+    return lambda: any(
+        _is_changed(copy.entries.get(name, value), value) for name, value in vars(task).items()
+    )
 
 
-def _restore_deleted_entries(copies: Iterable[_EntriesCopy | _ArrayCopy]) -> None:
-    """The repeated load deletes them again, such as the views of an `mmap` that it closes."""
-    for copy in copies:
-        is_mapping = isinstance(copy, _EntriesCopy) and isinstance(entries := copy.entries, dict)
-        if is_mapping and (keys := entries.keys() - _EntriesCopy(copy.owner).entries.keys()):
-            copy.restore_keys(keys)
+def _is_changed(entry: Any, current: Any) -> bool:
+    return not (entry is current or (type(entry) is _DetachedArray and entry.is_unchanged(current)))
 
 
-def _is_closed_file(value: Any) -> bool:
-    with contextlib.suppress(ValueError):  # A detached stream.
-        return issubclass(type(value), io.IOBase | mmap.mmap) and bool(value.closed)
-    return False
+def _build_value(entry: Any) -> Any:
+    return entry.values.copy("K") if type(entry) is _DetachedArray else entry
 
 
 def _iterate_item_pairs(former: Any, current: Any, max_depth: int) -> Iterator[tuple[Any, Any]]:
