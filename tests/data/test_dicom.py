@@ -1,4 +1,8 @@
+import contextlib
 import io
+import subprocess
+import sys
+from unittest.mock import Mock
 
 import imagecodecs
 import numpy as np
@@ -306,6 +310,37 @@ def test_lack_of_memory_is_corruption_only_for_a_frame_of_other_dimensions(monke
     dataset = build_compressed_dicom(uid.JPEGLSLossless)
     monkeypatch.setattr(imagecodecs, "jpegls_decode", fail_allocation)
     with pytest.raises(error_type):
+        assert_dicom_decodes(dataset)
+
+
+LIMITED_DECODING_SCRIPT = """
+import resource, sys, psutil
+from gpsl.data.image_decoding import decode_image
+small, large = (open(path, "rb").read() for path in sys.argv[1:])
+decode_image(small, 8, 8)
+limit_bytes = psutil.Process().memory_info().data + 32 * 2**20
+resource.setrlimit(resource.RLIMIT_DATA, (limit_bytes, limit_bytes))
+decode_image(large, 8, 8)
+"""
+
+
+def test_jpeg_2000_frame_beyond_the_memory_limit_is_no_corruption(tmp_path):
+    for name, pixels in (("small", PIXELS_12), ("large", np.eye(4000, dtype=np.uint16))):
+        dataset = build_dicom(
+            pixels, bits=12, compression=uid.JPEG2000, frame=imagecodecs.jpeg2k_encode(pixels)
+        )
+        (tmp_path / name).write_bytes(encode_dicom(dataset))
+    command = [sys.executable, "-c", LIMITED_DECODING_SCRIPT, tmp_path / "small", tmp_path / "large"]
+    errors = subprocess.run(command, capture_output=True, text=True, check=False).stderr
+    assert errors.splitlines()[-1].startswith("MemoryError")
+
+
+@pytest.mark.xfail(strict=True, raises=ValueError, reason="the codec's error equals that for corrupt data")
+def test_memory_shortage_that_ends_with_the_codecs_error_is_no_corruption(monkeypatch):
+    dataset = build_compressed_dicom(uid.JPEG2000Lossless)
+    error = imagecodecs.Jpeg2kError("opj_decode or opj_end_decompress failed")
+    monkeypatch.setattr(imagecodecs, "jpeg2k_decode", Mock(side_effect=[error, PIXELS_12]))
+    with contextlib.suppress(MemoryError):
         assert_dicom_decodes(dataset)
 
 

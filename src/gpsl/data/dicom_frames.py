@@ -28,6 +28,7 @@ DECODER_DEPENDENCIES = dict.fromkeys(
 """pydicom requires this name and `is_available` of a plugin's module."""
 
 START_OF_SCAN, END_OF_IMAGE = b"\xff\xda", b"\xff\xd9"
+OPENJPEG_VALUE_BYTES = 4
 RLE_NO_OPERATION = 128
 RLE_MAX_SCANNED_BYTES = 2**16
 RLE_MIN_FULL_RUN_LENGTH = 126
@@ -83,7 +84,7 @@ def _decompress_frame(frame: bytes, runner: DecodeRunner) -> NDArray[Any]:
     if runner.transfer_syntax in uid.JPEGLSTransferSyntaxes:
         return imagecodecs.jpegls_decode(frame)
     if runner.transfer_syntax in uid.JPEG2000TransferSyntaxes:
-        return imagecodecs.jpeg2k_decode(frame, planar=False, numthreads=count_usable_cores())
+        return _decompress_jpeg_2000(frame, runner)
     values = np.frombuffer(imagecodecs.dicomrle_decode(frame, runner.pixel_dtype), runner.pixel_dtype)
     planes = values.reshape(runner.samples_per_pixel, -1)
     pixel_count = runner.rows * runner.columns
@@ -95,6 +96,21 @@ def _decompress_frame(frame: bytes, runner: DecodeRunner) -> NDArray[Any]:
             f"{runner.rows} pixels"
         )
     return planes[:, :pixel_count].T.reshape(runner.rows, runner.columns, -1)
+
+
+def _decompress_jpeg_2000(frame: bytes, runner: DecodeRunner) -> NDArray[Any]:
+    """OpenJPEG reports a failed allocation like corrupt data, so repeat the allocation of an intact frame."""
+    try:
+        return imagecodecs.jpeg2k_decode(frame, planar=False, numthreads=count_usable_cores())
+    except imagecodecs.Jpeg2kError:
+        value_count = runner.rows * runner.columns * runner.samples_per_pixel
+        try:
+            np.empty(
+                value_count * (OPENJPEG_VALUE_BYTES + runner.pixel_dtype.itemsize) + len(frame), np.uint8
+            )
+        except MemoryError as error:
+            raise FrameMemoryError from error
+        raise
 
 
 def _has_swapped_dimensions(frame: bytes, row_count: int, column_count: int) -> bool:
