@@ -96,3 +96,15 @@ def test_repetition_does_not_replace_a_lost_checksum(tmp_path):
     record_gradient(tmp_path, "old", b"corrected", b"other rows", attempt=2, sealed_attempt=1)
     with pytest.raises(DataError, match="lacks the checksum"):
         record_gradient(tmp_path, "new", b"second", attempt=3, sealed_attempt=1, has_changed_task=True)
+
+
+def test_power_loss_keeps_the_later_of_two_checksums_of_one_attempt(tmp_path, monkeypatch):
+    path, synced_contents = tmp_path / SEALED_GRADIENTS_FILE_NAME, []
+    monkeypatch.setattr("os.fdatasync", lambda _: synced_contents.append(path.read_bytes()))
+    record_gradient(tmp_path, "old", b"unsealed", b"other rows")
+    assert not synced_contents
+    synced_contents.append(path.read_bytes())  # The kernel's writeback.
+    record_gradient(tmp_path, "old", b"first")
+    path.write_bytes(synced_contents[-1])
+    with pytest.raises(DataError, match="another weight gradient"):
+        record_gradient(tmp_path, "new", b"second", attempt=2, sealed_attempt=1, has_changed_task=True)

@@ -3,8 +3,9 @@
 The leader compares the activations and their gradients with the seal. Only the client can see that its
 backward pass has changed. So it stores a checksum of each window's result, which never leaves it.
 
-Format 1 is `SLOT_COUNT` slots of `_SLOT`, by window index. The file is not synced: without its slot, a
-client repeats a window unless the leader reports a change of the code or the limits since the seal.
+Format 1 is `SLOT_COUNT` slots of `_SLOT`, by window index. An attempt's first write of a slot is not synced:
+without its slot, a client repeats a window unless the leader reports a change of the code or the limits
+since the seal.
 """
 
 import contextlib
@@ -63,11 +64,14 @@ class SealedGradients:
                 )
             return  # A repetition may differ from the sealed pass, so it cannot replace a lost slot.
         try:
-            descriptor = os.open(self._path, os.O_WRONLY | os.O_CREAT, 0o600)
+            descriptor = os.open(self._path, os.O_RDWR | os.O_CREAT, 0o600)
         except FileNotFoundError:  # The state directory was deleted. The next record restores it.
             return
         try:
+            previous_window_id = os.pread(descriptor, _SLOT.size, offset)[1 : 1 + _WINDOW_ID_BYTES]
             os.pwrite(descriptor, _SLOT.pack(FORMAT_VERSION, pass_id, self._code_hash, checksum), offset)
+            if previous_window_id == pass_id[:_WINDOW_ID_BYTES]:
+                os.fdatasync(descriptor)  # With the outdated slot, the sealed pass would not be compared.
         finally:
             os.close(descriptor)
 
