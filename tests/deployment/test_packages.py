@@ -9,6 +9,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from gpsl.cli import run_signatures
 from gpsl.cli.run_package import pack_task
 from gpsl.deployment.certificates import CertificateAuthority
 from gpsl.deployment.packages.archive import (
@@ -23,6 +24,7 @@ from gpsl.deployment.packages.archive import (
 )
 from gpsl.deployment.packages.packing import pack_directory
 from gpsl.deployment.packages.signing import compute_package_id, verify_signature
+from gpsl.errors import GpslError
 from gpsl.settings import DeclaredRow, RunSettings, TrainingSettings
 from gpsl.storage.owned_directory import create_owned_directory
 from gpsl.transport.framing import HEADER
@@ -200,3 +202,13 @@ def test_sign_task_repacks_a_directory_that_only_a_new_run_may_not_deliver(tmp_p
         options = "--task-dir", directory, "--set", "training.task=study:Task"
         deployment.run_operator("run", "sign-task", deployment.cluster_file, *options)
     assert renew_signatures.call_args.args[2] == encode_archive(files)
+
+
+@pytest.mark.parametrize("has_example_data", [False, True])
+def test_sign_task_suggests_omitting_example_data_for_another_package(monkeypatch, has_example_data):
+    """Release 0.5.0 packed the example data."""
+    monkeypatch.setattr(run_signatures, "call_leader", lambda *_: Mock(runs=[Mock()], queued_runs=[]))
+    monkeypatch.setattr(run_signatures, "_has_package", lambda *_: False)
+    with pytest.raises(GpslError, match="differs from the run's package") as error:
+        run_signatures.renew_signatures(None, None, b"", None, has_example_data)
+    assert ("omit --example-data" in str(error.value)) == has_example_data

@@ -98,8 +98,10 @@ def accept_build(
     operator = load_operator(bundle_dir, timeout_s)
     deadline = time.monotonic() + timeout_s
     while True:
-        status = run_event_loop(operator.get_statuses()).get(replica, "`gpsl status` does not list it")
-        if isinstance(status, str) or not status.is_loading_task or time.monotonic() > deadline:
+        statuses = run_event_loop(operator.get_statuses())
+        status = statuses.get(replica, "`gpsl status` does not list it")
+        is_starting = isinstance(status, str) or status.is_loading_task or status.build is None
+        if not is_starting or replica not in statuses or time.monotonic() > deadline:
             break
         time.sleep(POLL_INTERVAL_S)
     if isinstance(status, str) or status.build is None:

@@ -166,7 +166,7 @@ def renew_signature(
     operator = load_operator(bundle, timeout_s)
     settings = load_cluster_file(cluster_path, overrides or []).get_run_settings()
     archive = pack_task(task_dir, settings, example_data, is_delivered=False)
-    renew_signatures(operator, settings, archive, bundle)
+    renew_signatures(operator, settings, archive, bundle, has_example_data=example_data is not None)
 
 
 app.command("compare")(compare_runs)

@@ -18,7 +18,13 @@ if TYPE_CHECKING:
     from gpsl.settings import RunSettings
 
 
-def renew_signatures(operator: "Operator", settings: "RunSettings", archive: bytes, bundle: Path) -> None:
+def renew_signatures(
+    operator: "Operator",
+    settings: "RunSettings",
+    archive: bytes,
+    bundle: Path,
+    has_example_data: bool = False,
+) -> None:
     """Sign the runs with this package, from the first that needs it. Name the queued runs that remain."""
     from gpsl.protocol import operator_messages as api
 
@@ -27,9 +33,10 @@ def renew_signatures(operator: "Operator", settings: "RunSettings", archive: byt
         raise GpslError("the cluster has no current or queued run with a Task package")
     digest = hashlib.sha256(archive).digest()
     if not (matching_runs := [run for run in runs if _has_package(run, settings, digest)]):
+        hint = ". If they include the example data, as in a run of gpsl 0.5.0, omit --example-data"
         raise GpslError(
             "--task-dir, training.task or the [task] table differs from the run's package; "
-            "`gpsl run files` writes the run's files"
+            f"`gpsl run files` writes the run's files{hint * has_example_data}"
         )
     outdated_runs = _list_outdated_runs(runs, bundle)
     first_index = next((index for index, run in enumerate(matching_runs) if run in outdated_runs), 0)
