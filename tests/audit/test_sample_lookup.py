@@ -20,6 +20,7 @@ from gpsl.replica.coordinator.abandonment import plan_successor
 from gpsl.replica.coordinator.membership.gateway_updates import MembershipFeed
 from gpsl.replica.gateway.core import Gateway
 from gpsl.replica.messages import gateway_messages as local
+from gpsl.storage.records import encode_record, iterate_records
 from tests.audit.recorded_run import RecordedRun
 from tests.audit.test_stored_windows import build_run as build_stored_run
 from tests.client.test_recheck import upload_epoch
@@ -354,3 +355,14 @@ def test_merge_without_the_last_file_before_a_loss_makes_the_use_unknown(tmp_pat
     (directory / "lost-records").unlink()
     assert (directory / "samples-500000").exists()
     assert ("use is unknown" in look_up_unused_index(tmp_path)) != is_complete
+
+
+@pytest.mark.parametrize("suffixed_name", ["progress-000000", "progress-000001"])
+def test_merged_progress_file_with_a_suffix_keeps_the_answers(tmp_path, suffixed_name):
+    indices = run_changing_epoch(tmp_path)
+    expected = [look_up_index(tmp_path, index) for index in indices]
+    (path,) = tmp_path.glob("records/*/progress-*")
+    header, *records = map(encode_record, iterate_records(path.read_bytes()))
+    path.write_bytes(b"".join([header, *records[1:]]))
+    path.with_name(f"{suffixed_name}.old").write_bytes(header + records[0])
+    assert [look_up_index(tmp_path, index) for index in indices] == expected
