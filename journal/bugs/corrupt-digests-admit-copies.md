@@ -16,3 +16,5 @@ Rejected: waiting for the administrator, as for a split history. That would stop
 **Cost.** Each evaluation reads the digest files once more. Not measured. The records have format 2.
 
 **Open.** A file that is deleted, or cut short, while the client is stopped is not noticed. Test: `test_copies_are_skipped_after_a_stopped_client_has_lost_its_digests`.
+
+**Later.** That test passes now.

@@ -16,4 +16,4 @@ A check in the protocol was not built: with TLS on the peer port, the protocol l
 **Test.** tests/replica/test_descriptor_limit.py fills all three ports of a real replica.
 
 **Cost.** A process serves up to 64 fewer connections. Each accept takes a task, which was not measured.
-Idle connections still keep new ones out until their handshakes time out, after 60 s.
+Idle connections still keep new ones out until their handshakes time out, after 60 s. That has an `xfail` test in tests/known_issues/test_review_leads.py.

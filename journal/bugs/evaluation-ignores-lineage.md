@@ -21,3 +21,5 @@ The snapshot grows by up to about 600 bytes for each client and each of those ru
 
 **Open.** A request has one summary. So after a state loss, `--initial-weights` and unknown files still miss the runs before the last (`test_unknown_weights_skip_the_samples_of_all_lost_runs`).
 A file of 0.5.0 does not show whether a run on `Subset`s with initial weights had `is_held_out`. Its export gets the ids of that run alone, and the pixels of the earlier runs of 0.5.0.
+
+**Later.** The first point is [fixed](unknown-weights-validate-lost-runs.md), and its test passes.

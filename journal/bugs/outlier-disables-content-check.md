@@ -13,3 +13,5 @@ with shuffled rows. The epoch used 235 samples twice, and the audit passed. Rele
 
 **Open.** If the 8 samples are large themselves, the epoch has no probes, as in 0.3.0. Committing them would refuse the corrected data, unless the ledger
 also recorded that they hold only after an acceptance, which changes its format. Test: `test_large_inputs_that_an_operator_may_accept_keep_the_probes`.
+
+**Later.** That test passes now.

@@ -16,4 +16,7 @@ Syncing the file, or moving it to the records, was rejected: neither survives th
 
 **Cost.** One byte in each forward request. If the Task changes while a window is sealed and a client lacks the checksum, training waits for `accept-loss` even after a harmless edit. That includes a window that a client served with 0.5.0.
 
-**Limits.** A client that still runs 0.5.0 has no check. If one attempt has repeated a backward pass with other rows, and a power loss keeps only the first checksum, the client takes the repetition for one that the leader refuses. That was not reproduced.
+**Limits.** A client that still runs 0.5.0 has no check.
+
+**Two checksums of one attempt.** A reading of the code found that a power loss could keep only the first, after a backward pass was repeated with other rows. The client then took the sealed pass for one that the leader refuses, and did not compare it.
+A write that replaces a checksum of the same attempt is now synced, which costs a read for each window and a sync for each such repetition. `test_power_loss_keeps_the_later_of_two_checksums_of_one_attempt` emulates the power loss; it was not run on real processes.

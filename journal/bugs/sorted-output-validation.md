@@ -22,4 +22,4 @@ batch's keys are equal. The last case has the expected failure `test_sorted_outp
 **Cost.** Passes over four more batches in each evaluation, except for a single matrix with fewer than B - 1 columns.
 A model that returns indices fails above `max_in_flight_bytes` of activations, even if the Task does not read them.
 
-**Later.** 9465afaf changed this code, and removed `test_random_or_batch_dependent_output_needs_no_single_pass`.
+**Later.** 9465afaf changed this code, and removed `test_random_or_batch_dependent_output_needs_no_single_pass`. `test_sorted_output_without_indices_may_begin_with_equal_keys` passes now.

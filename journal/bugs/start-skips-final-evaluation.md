@@ -14,3 +14,5 @@ Case `start_skips_final_evaluation`, found by an independent test of validation.
 
 The same test noted that `gpsl export --run` calls the present `export_state_dict` (`export_uses_changed_task`). That is left, and documented:
 it is also how a defective method is repaired, and a past run keeps no digest of its code.
+
+**Later.** A run without an earlier result is protected too: the test covers both.

@@ -16,3 +16,5 @@ Of 350 random cases of 7 layouts, with batches of only 1 to 6 samples, 315 were 
 **Test.** The `trimmed` and `prefix` cases in tests/replica/trainer/test_output_shapes.py, and the expected failure `test_output_length_may_first_vary_in_a_later_batch`.
 
 **Cost.** For such an output, B passes of 2 samples and one of B in each evaluation.
+
+**Later.** `test_output_length_may_first_vary_in_a_later_batch` passes now.

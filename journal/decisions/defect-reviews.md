@@ -21,7 +21,7 @@ at 3219e548, dropped no sample and passed their audits. Each three had equal bat
 | Records from a backup | fixed once the client connects | lookup-trusts-records-from-backup.md |
 | `substitute_draw_spins` | fixed | large-pool-stalls-at-last-step.md |
 | Lead: a merge omits the last file before a loss, since number 500,000 is exempt from the check for gaps | ruled out for sample records | The marker of the last used window shows it: `test_merge_without_the_last_file_before_a_loss_makes_the_use_unknown`. By reading, upload records have no such marker, so there the deletion of `lost-records` is trusted. No host knows the last file's number. |
-| Lead: a suffix reorders progress files | not examined | |
+| Lead: a suffix reorders progress files | ruled out for reports of different steps | The reader sorts them by step: `test_merged_progress_file_with_a_suffix_keeps_the_answers`. File names order only the reports of one step, which was not tried. |
 
 ## Loss, security and recovery
 
@@ -89,7 +89,7 @@ at 3219e548, dropped no sample and passed their audits. Each three had equal bat
 | J33, M27 | open | Reproduced. By values and by tensor versions it equals a dataset that caches its decoded or augmented samples, which must train. xfail in test_client_limits.py |
 | J3, M11: rare mixing | fixed for integer, Bernoulli and uniform draws at an end of their range, and a private `random.Random`; open for other draws | test_random_layers.py; journal/bugs/random-mixing-accepted.md; xfail "integer gate" |
 | J3, M11: causal mixing | fixed earlier | "causal indices with noise" and "causal indices in training" in test_output_shapes.py |
-| J3: padded pooling whose probed lengths are equal | not examined | journal/bugs/padded-pooling-mixes-samples.md |
+| J3: padded pooling whose probed lengths are equal | open | Reproduced with data that is sorted by length; `xfail` in tests/known_issues/test_review_leads.py. No fix was attempted: other probe rows would only move the gap. |
 | A counter that only changes a probability | open | Both branches have equal operators and draws in almost every state. xfail in test_client_limits.py |
 | J47: bfloat16 rounding that depends on the batch | open | No new attempt. A wider tolerance accepts weak mixing; journal/bugs/bfloat16-packed-lstm-refused.md has the failed attempt and the xfail |
 | J47: functional dropout on packed data | fixed | `test_functional_dropout_of_packed_values_is_no_mixing` |
@@ -98,9 +98,9 @@ at 3219e548, dropped no sample and passed their audits. Each three had equal bat
 | A client half that iterates over its log | fixed for `min`, `max`, `sorted` and NumPy's statistics; open for loops, a periodic vector and a library's conversion | journal/bugs/log-statistic-refuses-client-half.md; xfails in test_client_limits.py |
 | Cached buffers, and a server-side cache of objects, pause the run | open | Reproduced; xfails in test_trainer_limits.py |
 | J10, M26 | inherent | Stale weights are an approximation that the user selects, and such a run is not `is_exact`. xfail in tests/planning/test_known_issues.py. Not measured again. |
-| J16, M10 | data files fixed earlier; the rest not examined | tests/model/test_task_data.py. Compiled extensions, `exec` text and wheels were not tried. |
+| J16, M10 | data files and `exec` of a file's text fixed; native code open | tests/model/test_task_data.py, and `test_proof_covers_a_label_table` with an `xfail` for an SQLite table. Two C extensions with different constants gave one digest. Their bytes differ between platforms, so a comparison would refuse valid clinics. Wheels were not tried. |
 | M35 | inherent | A failed trial's steps are abandoned by design, on record, and only under `automatic_schedule`; `trial = false` avoids it (docs/reference/schedule.md). Read, not run. |
-| M53 | `is_exact` fixed earlier; the export's rounding not examined | `Layout.is_lossless` in the ledger and the audit |
+| M53 | `is_exact` fixed earlier; the export's rounding inherent, by reading | `Layout.is_lossless` in the ledger and the audit. An export holds only tensors, so it cannot round activations. Its metadata has `is_exact`, and docs/reference/configuration.md states the difference. |
 | M55 | open; not examined | The README says that the CUDA path and the container image are untested. |
 | `failover_restores_shard_index_without_its_buffer` | fixed | `test_dataset_that_only_late_steps_read_continues_after_a_failover`; journal/bugs/failover-empties-dataset-subclass.md |
 | `shared_method_variants_hide_schedule` | fixed for its four cases; open under a condition that reads the written value or calls a function | test_shared_methods.py, test_value_flow.py; journal/bugs/shared-method-hides-changed-value.md; xfail `MonotonicSchedule` |
@@ -125,7 +125,7 @@ at 3219e548, dropped no sample and passed their audits. Each three had equal bat
 | J20: a loader check, a probe or a chunk outlasts the timeout | fixed | bugs/slow-chunk-times-out-client.md. Not run behind `--max-bandwidth`, where the session may still close. |
 | J20: one call or one model pass outlasts the timeout | inherent | It equals a hung call. |
 | J20, M43: loading exceeds 150 s and six timeouts | open | bugs/load-time-limit.md: without a limit, a degraded mount holds all clients. No new attempt. `xfail` in tests/client/test_load_reports.py |
-| J46: data without ids that is wholly replaced before a continuation | not examined | The manual states it. |
+| J46: data without ids that is wholly replaced before a continuation | open | Reproduced: the client refuses the epoch, and nothing trains wrongly. It cannot tell such data from changed data that still has the borrowed samples. `xfail` in tests/known_issues/test_review_leads.py |
 | J45, M46: a rarely large column | inherent | A rare valid value and a rare corrupt one are the same data. The hold names `accept-inputs`. `xfail` in tests/client/test_sample_defects.py |
 | An export that pauses for long | inherent | It equals a complete file with fewer rows. `xfail` in tests/data/test_labels_file.py |
 | Lost upload records | fixed for a lost directory; open for records from a backup | bugs/lost-upload-records-keep-changed-rows.md |
@@ -345,7 +345,10 @@ at 3219e548, dropped no sample and passed their audits. Each three had equal bat
 | slow_uplink_crashes_client_with_recursion_error | fixed | tests/client/test_deferred_uploads.py; journal/bugs/slow-uplink-crashes-client.md |
 | Large rows on slow links: busy polling or other crashes | ruled out | Four runs of 100 s with rows of 32 kB to 4 MB at 1 to 4 Mbit/s, with and without a store: no exit, constant memory, 2 to 5% of a core. The two runs with a store were still filling their first window. |
 | second_sum_after_client_state_loss, also after a power loss | fixed | tests/client/test_sealed_gradients.py; journal/bugs/second-sum-after-client-state-loss.md |
-| A power loss keeps only the earlier of two gradient checksums of one attempt, and then the code changes | not examined | A lead from reading the code; the same journal file |
+| A power loss keeps only the earlier of two gradient checksums of one attempt, and then the code changes | fixed | `test_power_loss_keeps_the_later_of_two_checksums_of_one_attempt`; the same journal file |
+| A codec reports a failed allocation as its own error | fixed for a lasting shortage with JPEG 2000; otherwise open | memory-shortage-drops-compressed-images.md |
+| Idle connections at the descriptor limit; the plan's errors with prefetch | open | `xfail` tests in tests/known_issues/test_review_leads.py. Of the plan's errors, only the omitted short stalls have a test. |
+| `accept-build` with a starting replica; `sign-task --example-data` for a run of 0.5.0 | fixed | accept-build-fails-for-starting-replica.md |
 | lookup_denies_sample_after_file_number_reuse | fixed | tests/client/test_record_files.py; journal/bugs/lookup-denies-sample-after-file-number-reuse.md |
 | lookup_stays_unknown_after_failed_write | fixed | tests/client/test_record_files.py; journal/bugs/lookup-stays-unknown-after-failed-write.md |
 | A power loss damages `progress-*` | fixed | They are synced; the same test and journal file |

@@ -28,7 +28,7 @@ A replica that votes before it has the old log departs from the recovery rule. E
 | `gpsl plan` gave a small client no traffic | [Fixed](../bugs/plan-gives-small-client-no-traffic.md) |
 | The simulation's false alarm at seed 380000717 | [Fixed](history-check.md) |
 | Two stalls of 76 and 88 s after client restarts | **Open**, [not reproduced](../bugs/restarted-clients-stall-under-load.md) |
-| With prefetch, the plan starts stalls too late, omits short ones while the store is empty, keeps the trainer's contended rate, and ignores leader faults. Its bound can exceed a real run. | **Open.** These change the timing model, and its forecasts were not measured again. |
+| With prefetch, the plan starts stalls too late, omits short ones while the store is empty, keeps the trainer's contended rate, and ignores leader faults. Its bound can exceed a real run. | **Open.** These change the timing model, and its forecasts were not measured again. The omitted stalls have an `xfail` test in tests/known_issues/test_review_leads.py. |
 | With a store and trainable client layers, hours that never overlap pause the run instead of refusing its start | **Open.** The pause names the cause within seconds. |
 | A failover takes minutes while one of three replicas refills an empty disk | **Open.** The branch's backfill departs from the recovery rule. |
 | A failover with a large store takes 6 to 25 s, because the follower without the rows can win | **Open**, speed |
