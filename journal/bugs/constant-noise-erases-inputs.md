@@ -8,7 +8,7 @@ Case `input_mask_hides_squeeze`, found by an independent test of the client chec
 
 **Fix.** If a Bernoulli probability is below 0.5, the comparison also runs with the more probable values. If two samples have equal outputs with every constant, it also runs in evaluation mode.
 
-**Limit.** A mask from `torch.rand` that covers most values of only one branch still hides that branch.
+**Limit.** A mask from `torch.rand` that covers most values of only one branch still hides that branch (`xfail`).
 
 **Test.** tests/client/test_model_check_precision.py.
 

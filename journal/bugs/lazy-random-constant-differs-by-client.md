@@ -8,7 +8,7 @@ Case `lazy_random_constant_differs_by_client`, found by an independent test of t
 
 **Fix.** The check runs two first passes with different keys. If a later pass then differs, the module that trains begins with a pass that has the check's inputs and key, on the committed weights.
 
-**Limit.** A dropout before that draw, on inputs whose shape differs between clients, still shifts it.
+**Limit.** A dropout before that draw, on inputs whose shape differs between clients, still shifts it (`xfail`).
 
 **Test.** tests/client/test_model_check_precision.py.
 

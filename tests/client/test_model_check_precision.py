@@ -288,3 +288,26 @@ def test_checks_keep_what_an_import_in_the_first_pass_registers(tmp_path, monkey
 def test_checks_keep_the_name_of_a_module_whose_layer_reads_a_class_name(start_engine):
     start_engine(lambda: Layer(lambda layer, inputs: inputs if type(layer).__name__ else None))
     assert "__name__" in globals()
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="constant noise erases the branch")
+def test_uniform_mask_of_most_of_one_branch_does_not_hide_the_row_count(start_engine):
+    def add_masked_branch(_, inputs):
+        return inputs + (inputs / len(inputs)).masked_fill(MASKS["most_values"](inputs), 0)
+
+    with pytest.raises(TaskError, match="depends on the other samples"):
+        start_engine(lambda: Layer(add_masked_branch))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the dropout draws a number for each value")
+def test_constant_that_is_drawn_after_a_dropout_is_equal_for_other_input_shapes(start_engine):
+    def project_mean(layer, inputs):
+        return project_randomly(layer, inputs.unflatten(1, (-1, FEATURES)).mean(1))
+
+    outputs = set()
+    for repeat_count in (1, 2):
+        engine, _ = start_engine(lambda: nn.Sequential(nn.Dropout(), build_layer(project_mean, matrix=None)))
+        inputs = INPUTS.repeat(1, repeat_count)
+        engine.check_model(inputs[[0, 0]], inputs[:2])
+        outputs.add(bytes(engine.run_validation(engine._initial_weights, INPUTS[:2])))
+    assert len(outputs) == 1
