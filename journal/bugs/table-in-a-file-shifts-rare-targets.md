@@ -13,6 +13,8 @@ Found by an independent test of [the snapshot](rejected-load-overwrites-shared-t
 - If a row loads no image, `infer_sources` follows the dataset's layers. The inputs of 256 further rows must confirm the result.
 - A kept dataset is also probed at up to 64 rows whose labels differ from an adjacent image's, because only those show a shift. A changed target of an uncorrected row makes the epoch take the new dataset.
 
+**Regression,** found by an independent test as `reverted_correction_ends_healthy_epoch`. With a table that is indexed by path, a client lost its epoch when a correction was reverted: the probe had the corrected target, and the row looked uncorrected. Corrected rows are no longer probed. `test_reverted_correction_of_a_table_that_is_indexed_by_path_keeps_the_epoch` shows it. A correction of one of the 18 evenly spaced probes still counts as a shift.
+
 | Option | Result |
 | --- | --- |
 | Hash the files and objects that a load overwrites | Not built: a log, or a table that is indexed by path, would cost a healthy client its epoch. |

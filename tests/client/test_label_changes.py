@@ -529,6 +529,17 @@ def test_correction_of_a_table_that_is_indexed_by_path_keeps_the_epoch(tmp_path)
         check_targets(clinic, "plain", name, compute_activations(worker, allocation, position)[1])
 
 
+def test_reverted_correction_of_a_table_that_is_indexed_by_path_keeps_the_epoch(tmp_path):
+    clinic, worker, first_name = start_task_with_table_file(tmp_path, 20, split_randomly, True)
+    names = list_names(worker, allocation := open_epoch(worker, 0), tmp_path)
+    original_labels = clinic.labels | {first_name: 0}
+    for labels in (original_labels | {names[0]: 1}, original_labels):
+        clinic.labels = labels
+        clinic.write_tables()
+        for position, name in enumerate(names):
+            check_targets(clinic, "plain", name, compute_activations(worker, allocation, position)[1])
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the former split is not saved")
 def test_restart_after_an_added_row_keeps_the_samples_of_a_random_split(tmp_path):
     def load_dataset(_):

@@ -89,7 +89,7 @@ class EpochData:
     initial_fingerprints: dict[int, bytes] = dataclasses.field(default_factory=dict)
     """The fingerprints of a few rows. Empty for a dataset with `has_fixed_order`."""
     target_probes: dict[int, bytes] = dataclasses.field(default_factory=dict)
-    """The fingerprints of `select_target_probes`, if the load has opened a labels file."""
+    """The fingerprints of `select_target_probes`, without corrected rows. Empty without a labels file."""
     call_count: int = 0
     """`DatasetSource.call_count` when the epoch was last selected."""
     needs_load: bool = False
@@ -144,7 +144,18 @@ class EpochData:
         if not getattr(self.dataset, "has_fixed_order", False):
             self.initial_fingerprints = compute_signature(self.loader).fingerprints
             rows = select_target_probes(self.loader.dataset) if self.labels_files else []
+            rows = self.list_uncorrected_rows(rows)  # Reverting a correction changes the target again.
             self.target_probes = compute_fingerprints(self.loader, rows, self.loader.probe_timeout_s)
+
+    def list_uncorrected_rows(self, rows: list[int]) -> list[int]:
+        """Return those of `rows` that have the same labels in the last load's files as in `dataset`'s."""
+        files = {file.key: file for file in self.source.labels_files}
+        sources = infer_sources(self.loader.dataset, rows) if rows else None
+        return [
+            row
+            for row, (key, path, images) in zip(rows, sources or (), strict=False)
+            if key in files and files[key].get_labels(path) == images.get_labels_file().get_labels(path)
+        ]
 
     def list_changed_target_probes(self) -> list[int]:
         """Return the rows of `target_probes` that have the same input, and another target."""
@@ -299,11 +310,8 @@ class OpenEpochs:
         data.source.snapshots.restore_snapshot(data.source.last_snapshot)
         if any(value[HASH_BYTES:] != former[row][HASH_BYTES:] for row, value in current.items()):
             return True
-        files = {file.key: file for file in data.source.labels_files}
-        return any(  # A table that is indexed by path changes only for a corrected row.
-            key in files and files[key].get_labels(path) == images.get_labels_file().get_labels(path)
-            for key, path, images in infer_sources(data.loader.dataset, changed_rows) or ()
-        )
+        # A table that is indexed by path changes only for a corrected row.
+        return bool(data.list_uncorrected_rows(changed_rows))
 
     def set_training_epoch(self, epoch: int) -> None:
         """Delete the use logs that no request can need. A client may upload far ahead of `epoch`."""
