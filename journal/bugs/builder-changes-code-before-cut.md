@@ -22,3 +22,6 @@ Test: `test_change_around_the_cut_by_the_server_builder_is_refused`. Cost: three
 
 **Limit.** The comparison is omitted if the builder runs the cut's module, because a pass on real inputs may fill a cache, which changes the trace (`LazyTable`).
 A builder with its own copy of the model may differ before the cut on purpose. That run equals plain PyTorch on the two halves, so it is not refused.
+
+**A regression of that.** The global hook that records the builder's calls makes a strict `torch.export` fail, which paused the run (`strict_export_in_server_builder_pauses_run`, by an independent test).
+If the builder fails under that hook, the check builds another instance without the hook and the comparison. Test: `test_server_builder_may_export_a_module_strictly`. Cost: one more instance for such a Task.

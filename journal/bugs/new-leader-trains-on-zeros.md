@@ -8,9 +8,10 @@ No case. Found by a review of the code that runs a Task on invented data.
 
 **Fix.** Another instance takes that step, and the instance that trains takes over its files.
 
-An attribute of such an object that is the other instance or one of its layers gets the counterpart in the instance that trains. A review of the known issues found that gap.
+**Limit.** An object that refers to its own instance, such as a logger that holds the Task, cannot be taken over. Then the instance that trains still takes the step. A library's global state sees the step in either case.
 
-**Limit.** An object that refers to its own instance in another way, such as a closure or a bound method, cannot be taken over. Then the instance that trains still takes the step, and its restore follows. A library's global state sees the step in either case.
+**Failed attempt.** Redirecting such an object's attributes from the other instance to the one that trains. The other instance was then released, and its `weakref.finalize` closed the adopted file, which paused the run
+(`log_with_finalizer_pauses_run`, by an independent test). Keeping that instance would hold a second model and its optimizer state.
 
 **Test.** tests/replica/trainer/test_instances.py.
 

@@ -19,7 +19,7 @@ Accepting a condition on any parameter then paused more ordinary Tasks, as anoth
 So the flow now omits an attribute that is assigned before each of its reads, a builtin or library function that shares a name with a helper's member, and an assignment to an entry of a dict literal that the caller passes.
 
 **Limit.** A write under any other condition looks like a cache or a log, and stays unwatched. The flow is by names, so a logged attribute that shares its name with one that the output reads is watched too.
-So is a scratch attribute that a hook, a property or another object reads, and a value that decides how a logger changes a dict that its caller reads again. These pause the run: xfails in tests/known_issues/test_trainer_limits.py.
+So is a scratch attribute that another method, a hook or a property reads, and a value that decides how a logger changes a dict that its caller reads again. These pause the run: xfails in tests/known_issues/test_trainer_limits.py.
 
 **Test.** tests/replica/trainer/test_shared_methods.py, tests/model/test_value_flow.py.
 
@@ -30,4 +30,7 @@ It no longer does: `DerivedHistory`. That test also saw nine variants that 0.5.0
 
 **A regression of that.** A statistic of a scratch attribute then paused the run, although nothing read it (`scratch_value_with_statistic_pauses_run`, by an independent test).
 The flow now starts at those derived attributes that are not scratch themselves: `ScratchWithStatistic`.
-An assignment in every calling method also counts (`ScratchInOtherMethod`), and a local dict that only the logger reads equals a literal (`VariableRoundingLogger`).
+A local dict that only the logger reads equals a literal (`VariableRoundingLogger`).
+
+**Failed attempt.** Counting an assignment in every calling method. A stored bound method or `property(method)` is a caller that the flow does not see, so clients silently kept a schedule's first value
+(`method_under_second_name_hides_schedule`, by an independent test). Test: `AliasedMethod`. `ScratchInOtherMethod` pauses the run again.

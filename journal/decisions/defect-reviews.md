@@ -75,12 +75,13 @@ at 3219e548, dropped no sample and passed their audits. Each three had equal bat
 | 32-bit gradient words | fixed for runs that report `is_exact`; open for runs that round their activations | `test_small_column_of_a_gradient_keeps_the_precision_of_bfloat16` (one xfail); journal/bugs/exact-run-has-short-gradient-words.md. 64 bits for all would double the gradient upload of the settings that save traffic; that was not built. |
 | `lambda g: scaler.update(g)` counts as a log | fixed | test_shared_methods.py; journal/bugs/lambda-hook-counts-as-log.md |
 | `shared_helper_method_hides_schedule`, and values that the client half increments | fixed if an argument with a false default selects the write; open under another condition | test_shared_methods.py; journal/bugs/shared-method-hides-changed-value.md. `if step > self.step: self.step = step` has the form of a growing cache. xfail in tests/known_issues/test_trainer_limits.py |
-| A builder's value around the cut | fixed for optimizers and schedulers, and for `build_server_model` on the client half's model; open if that builder has its own copy or runs the model | `test_change_around_the_cut_by_the_server_builder_is_refused`; journal/bugs/builder-changes-code-before-cut.md has the reasons. xfails in test_trainer_limits.py |
+| A builder's value around the cut | fixed for optimizers and schedulers, and for `build_server_model` on the client half's model; open if that builder has its own copy, runs the model or makes a strict export | `test_change_around_the_cut_by_the_server_builder_is_refused`; journal/bugs/builder-changes-code-before-cut.md has the reasons. xfails in test_trainer_limits.py |
 | J2, M8 | open; needs a feature | A computed name, a library or a file is beyond a search by names. Comparing the server-side loss between client and leader needs a new exchange. xfail for a computed name in test_client_limits.py |
 | J4, M9: a library's state that first changes after step 4 | open, after a failed attempt | A comparison of all modules' numbers, strings and container lengths took 52 ms for 20,000 values. A step that only logged, matched a pattern and saved a file changed `re._cache`, `linecache.cache` and `sys.modules`, so ordinary Tasks would pause. An extension's statics cannot be read at all. xfail `LibraryStateTask` |
 | J4, M12: a model copied at a rate of 0 | fixed | `test_model_that_the_first_step_copies_at_a_rate_of_zero_is_refused`; journal/bugs/lazy-reference-failover.md |
 | A cached result that changes in place | fixed for tensors, NumPy arrays of up to 64 KiB and the first 128 results (the new leader pauses); open beyond those bounds, which limit the work of a save | test_late_state.py; journal/bugs/failover-empties-functools-cache.md; xfails `ChangedResultTask`, `LargeCacheTask` |
-| A log object that refers to its Task | fixed for an attribute that is the Task or a layer; open for indirect references | `test_instance_that_trains_takes_no_step_on_zeros_for_a_log_that_refers_to_it`; journal/bugs/new-leader-trains-on-zeros.md. A running thread's frame cannot be redirected, and a refusal would stop a valid log. xfail `CallbackLogTask` |
+| A log object that refers to its Task | open, after a failed attempt (`log_with_finalizer_pauses_run`) | journal/bugs/new-leader-trains-on-zeros.md; xfail `test_instance_that_trains_takes_no_step_on_zeros_for_a_log_that_refers_to_it` |
+| `strict_export_in_server_builder_pauses_run` | fixed | `test_server_builder_may_export_a_module_strictly`; journal/bugs/builder-changes-code-before-cut.md |
 | The check's instance changes a library or a large array | fixed for an edit of most of an array, which is refused; open for a small part, and for a library | `test_repeated_edit_of_an_array_that_is_too_large_to_revert_is_refused`; journal/bugs/check-instance-changes-globals.md. Reverting a library's globals would also revert its caches and imports, as in J4; a check in its own process needs a feature. xfails in test_client_limits.py |
 | Simulated clients share large arrays and a builder's filled cache | fixed for a cache of up to 1,000 results; open for arrays, after a failed attempt | journal/bugs/instance-cache-shares-samples.md. With a higher limit, a 16 MiB table that each client partly fills took 27 ms in each turn, and a copy for each client: 14 GiB for 900. A refusal would stop that valid Task. xfails in test_shared_task.py and test_client_limits.py |
 | A stale cache file, a data file that the Task has once written, a `PYTHONHASHSEED` of the user | open, after failed attempts | Each comparison refused valid Tasks: journal/bugs/outdated-label-table-trains.md and hash-seed-changes-weights.md. xfails in test_client_limits.py and tests/model/test_task_data.py |
@@ -111,7 +112,8 @@ at 3219e548, dropped no sample and passed their audits. Each three had equal bat
 | `failover_restores_position_of_sequential_reader` | fixed, by undoing the restore of `__getitem__`'s numbers | tests/replica/trainer/test_late_state.py; journal/bugs/failover-empties-dataset-subclass.md |
 | `failover_restores_file_position_without_seek` | fixed, by the same undoing | The same test and journal file |
 | State that a server-side `__getitem__` changes (`getitem_counter`, `failover_resets_getitem_counter`) | open again, after two failed attempts | Five strict xfails in test_late_state.py; the same journal file |
-| `shared_scratch_value_under_flag_pauses_run` | fixed, also with `scratch_value_with_statistic_pauses_run` and a read in a called method; open if a hook, a property or another object reads the attribute | tests/replica/trainer/test_shared_methods.py; xfail `ScratchInProperty`; journal/bugs/shared-method-hides-changed-value.md |
+| `shared_scratch_value_under_flag_pauses_run` | fixed, also with `scratch_value_with_statistic_pauses_run`; open if another method, a hook or a property reads the attribute | tests/replica/trainer/test_shared_methods.py; xfails `ScratchInOtherMethod`, `ScratchInProperty`; journal/bugs/shared-method-hides-changed-value.md |
+| `method_under_second_name_hides_schedule` | fixed, by undoing the search of a method's callers | `AliasedMethod` in tests/replica/trainer/test_shared_methods.py; journal/bugs/shared-method-hides-changed-value.md |
 | `shared_meter_with_builtin_name_pauses_run` | fixed; open if the caller reads the dict again that the logger has changed | The same test and journal file; xfail `RereadDictLogger` |
 
 ## Samples
@@ -196,7 +198,7 @@ at 3219e548, dropped no sample and passed their audits. Each three had equal bat
 | A client that cannot load its dataset, as after a restart with an invalid CSV, compares no stored rows | needs a feature | It is an outage, which only the client's log names until a request fails. docs/reference/offline-clients.md; the same journal file |
 | repeated_export_postpones_corrections | fixed | tests/data/test_labels_file.py; journal/bugs/appended-rows-postpone-withdrawal.md |
 | A reused inode makes two renames look like a rewrite in place | inherent | Every second rename reused the inode, and `stat` has no field that distinguishes them. A removal then waits 30 s or 5 minutes, once; docs/reference/image-data.md. The inode's generation, which only some file systems report, was not tried. |
-| A clinic outside its own hours withdraws nothing | needs a feature | On real processes, 3 deleted images trained 9 times. The policy promises that the client computes and transfers nothing then, so a comparison needs an exception that the clinic chooses. docs/reference/offline-clients.md |
+| A clinic outside its own hours withdraws nothing | needs a feature | On real processes, 3 deleted images trained 9 times. The policy promises that the client computes and transfers nothing then, so a comparison needs an exception that the clinic chooses. docs/reference/offline-clients.md; xfail case `off_hours_withdraw_nothing` |
 | A clinic that has revoked its approval withdraws nothing | inherent | By reading: a comparison runs the revoked code. The manual says that its rows stay until it departs. |
 | Stored validation rows are not rechecked while the final evaluation waits | fixed | tests/simulations/cluster/test_offline_clients.py; journal/bugs/stored-validation-rows-are-never-rechecked.md |
 | `--leave` fails if the Task cannot be imported | fixed | tests/deployment/test_task_delivery.py; journal/bugs/leave-needs-importable-task.md |
@@ -329,6 +331,7 @@ at 3219e548, dropped no sample and passed their audits. Each three had equal bat
 | An outage above 20 s that resembles accepted samples is dropped | open | A report does not identify all samples of a burst. `test_outage_of_a_minute_within_the_accepted_count_drops_no_sample` (xfail). |
 | second_restore_readmits_revoked_client | fixed | bugs/second-restore-readmits-revoked-client |
 | One report with a revocation and another history's earlier readmission admits the client | fixed, also if the readmission arrives first | The same file; `test_readmission_of_another_history_does_not_undo_a_restored_revocation` |
+| second_restore_revokes_readmitted_client, restore_loses_readmission_after_three_revocations | fixed | bugs/restore-revokes-readmitted-client |
 | failover_stops_upload_at_accepted_burst | fixed | bugs/short-retry-stops-uploads |
 | added_sample_retries_each_accepted_range | fixed, at about 20 s for each epoch with shifted ranges | bugs/short-retry-stops-uploads |
 | corrupt_files_excuse_outage_of_ended_burst | fixed; open if the other corrupt files are a burst too (xfail) | bugs/corrupt-files-excuse-ended-burst |

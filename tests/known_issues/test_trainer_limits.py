@@ -66,6 +66,17 @@ def test_write_of_a_shared_method_under_a_condition_on_its_state_pauses_the_run(
         build_run(shared_methods.SharedMethodTask, schedule="MonotonicSchedule").train_windows()
 
 
+class ScratchInOtherMethod(shared_methods.Schedule):
+    def compute_ratio(self, step):
+        return self.step / step
+
+    def get_factor(self, step=1):
+        if step:
+            self.step = step
+            return self.compute_ratio(step)
+        return 1
+
+
 class ScratchInProperty(shared_methods.Schedule):
     @property
     def last_step(self):
@@ -89,7 +100,7 @@ class RereadDictLogger(shared_methods.RoundingLogger):
 
 
 @REFUSED
-@pytest.mark.parametrize("helper_class", [ScratchInProperty, RereadDictLogger])
+@pytest.mark.parametrize("helper_class", [ScratchInOtherMethod, ScratchInProperty, RereadDictLogger])
 def test_shared_value_that_cannot_change_an_output_is_accepted(monkeypatch, helper_class):
     monkeypatch.setattr(shared_methods, helper_class.__name__, helper_class, raising=False)
     run = build_run(shared_methods.SharedMethodTask, schedule=helper_class.__name__)
@@ -201,19 +212,10 @@ def test_failover_restores_late_state_or_pauses_the_run(monkeypatch, task_class)
         assert_weights_close(weights, expected, 0)
 
 
-class CallbackLogTask(instances.ReferringLogTask):
-    def open_log(self):
-        log = super().open_log()
-        log.get_step_count = lambda: self.step_count
-        return log
-
-
 @OTHER_RESULT
-def test_instance_that_trains_takes_no_step_on_zeros_for_a_log_whose_closure_refers_to_it(
-    monkeypatch, tmp_path
-):
+def test_instance_that_trains_takes_no_step_on_zeros_for_a_log_that_refers_to_it(monkeypatch, tmp_path):
     monkeypatch.setattr(nn, "batch_sizes", [], raising=False)
-    run = build_run(CallbackLogTask, path=str(tmp_path / "log"))
+    run = build_run(instances.ReferringLogTask, path=str(tmp_path / "log"))
     run.train_window(run.batches[:2])
     nn.batch_sizes.clear()
     fail_over(run)

@@ -123,7 +123,7 @@ class ClusterState(msgspec.Struct):
                 former_digest = b"" if entry.serials else entry.revocation_digest
                 entry.revocation_digest = _hash_entry(former_digest + payload)
                 last_serials = [entry.last_serial] if command.is_always_listed and entry.last_serial else []
-                self._revoke_serials(command.client, entry.serials or last_serials, payload)
+                self._revoke_serials(command.client, entry.serials or last_serials, former_digest + payload)
             case commands.StartRun():
                 return self._start_run(command)
             case commands.QueueRun():
@@ -440,11 +440,15 @@ class ClusterState(msgspec.Struct):
     def _add_serial(self, entry: ClientEntry, serial: int) -> None:
         """Amend the revocations that would otherwise undo this registration after a restore."""
         serials = {serial} if entry.serials else {serial, entry.last_serial}
+        # After a restore, the client's revocation may name a lost renewal of `last_serial`.
+        is_revoked = bool(entry.last_serial) and not entry.serials
+        renewals = _list_successors([entry.last_serial], self.find_replacements()) if is_revoked else []
         self.revocations += self.find_unknown_revocations(
             commands.Revocation(revocation.entry_digest, revocation.serials, (serial,))
             for revocation in self.revocations
             if not serials.isdisjoint(revocation.serials)
             or revocation.entry_digest == entry.revocation_digest
+            or (not revocation.remaining_serials and any(x in revocation.serials for x in renewals))
         )
         if entry.revocation_digest not in (b"", *(item.entry_digest for item in self.revocations)):
             # That entry was for a revoked client, so it has left no revocation to amend.
@@ -485,12 +489,17 @@ def _hash_entry(payload: bytes) -> bytes:
 
 def _resolve_serials(serials: list[int], replacements: dict[int, list[int]]) -> list[int]:
     """Return the valid serial numbers among `serials` and their direct and indirect `replacements`."""
+    return [serial for serial in _list_successors(serials, replacements) if serial not in replacements]
+
+
+def _list_successors(serials: list[int], replacements: dict[int, list[int]]) -> list[int]:
+    """Return `serials` and their direct and indirect `replacements`, including the revoked ones."""
     stack, visited_serials = serials[::-1], []
     while stack:  # Depth first, so that the oldest certificate stays first.
         if (serial := stack.pop()) not in visited_serials:
             visited_serials.append(serial)
             stack += reversed(replacements.get(serial, []))
-    return [serial for serial in visited_serials if serial not in replacements]
+    return visited_serials
 
 
 def fold_client_name(name: str) -> str:

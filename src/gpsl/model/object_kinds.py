@@ -17,7 +17,7 @@ import types
 import weakref
 import zlib
 from collections import deque
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 from pathlib import PurePath
 from typing import Any
 
@@ -118,9 +118,9 @@ def is_process_local(value: object, task: object) -> bool:
     return False
 
 
-def iterate_referents(root: object, ignored: Iterable[object] = ()) -> Iterator[object]:
-    """Yield all that `root` holds, but not through a class, a Python module, a logger or `ignored`."""
-    values, visited = [root], {id(root), *map(id, ignored)}
+def iterate_referents(root: object) -> Iterator[object]:
+    """Yield all that `root` holds, but not through a class, a Python module or a logger."""
+    values, visited = [root], {id(root)}
     for value in values:
         yield value
         if not (

@@ -203,6 +203,29 @@ def test_lost_revocation_departs_a_client_that_has_not_reported(is_from_bundle):
     assert {c: departure.reason for c, departure in replica.state.run.departures.items()} == {2: "revoked"}
 
 
+@pytest.mark.parametrize("renewal_count", [1, 2])
+def test_readmission_after_a_lost_renewal_and_revocation_survives_a_second_restore(renewal_count):
+    renewals = [api.RegisterClients([("West", 3 + x)], revokes_others=True) for x in range(renewal_count)]
+    lost = register_client(*renewals, api.RevokeClient("West"))
+    first, second = register_client(), register_client()
+    send_event(first, local.RevocationsReported(lost.state.revocations))
+    assert first.state.clients[-1].serials == []
+    first.send_request(api.RegisterClients([("West", 6)]))
+    send_event(second, local.RevocationsReported(first.state.revocations))
+    assert second.state.clients[-1].serials == [6]
+
+
+def test_restore_keeps_the_readmission_after_repeated_revocations():
+    latest, restored = register_client(), register_client()
+    for replica, revocation_count in (latest, 3), (restored, 2):
+        for index in range(revocation_count):
+            replica.now = 10 + index
+            replica.send_request(api.RevokeClient("West"))
+    latest.send_request(api.RegisterClients([("West", 3)]))
+    send_event(restored, local.RevocationsReported(latest.state.revocations))
+    assert restored.state.clients[-1].serials == [3]
+
+
 def test_readmission_survives_a_second_restore():
     requests = [api.RevokeClient("West"), api.RegisterClients([("West", 3)])]
     report = local.RevocationsReported(register_client(*requests).state.revocations)

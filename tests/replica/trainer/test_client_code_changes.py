@@ -210,3 +210,16 @@ def test_server_builder_may_make_changes_that_keep_the_code_before_the_cut(model
     run = SplitRun({"change": change, "model_class": model_class}, task_name=f"{__name__}:SharedModelTask")
     run.train_window(run.batches[:1])
     assert run.completed_steps == 1
+
+
+class ExportingTask(SharedModelTask):
+    def build_server_model(self):
+        torch.export.export(nn.Linear(2, 2), (torch.zeros(1, 2),), strict=True)
+        return super().build_server_model()
+
+
+def test_server_builder_may_export_a_module_strictly():
+    OPTIONS.clear()
+    run = SplitRun({"change": "server_only", "model_class": "Flagged"}, task_name=f"{__name__}:ExportingTask")
+    run.train_window(run.batches[:1])
+    assert run.completed_steps == 1

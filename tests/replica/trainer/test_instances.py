@@ -1,8 +1,10 @@
 """A builder is called once on an instance of the Task, and no check runs in the instance that trains."""
 
 import functools
+import gc
 import io
 import os
+import weakref
 
 import numpy as np
 import pytest
@@ -238,33 +240,26 @@ def test_new_leader_opens_the_log_of_the_first_step_in_another_instance(monkeypa
 
 class TaskLog:
     def __init__(self, task):
-        self.task, self.layer = task, task.network[4]
-        self.file = open(task.config["path"], "a", buffering=1)  # noqa: SIM115
-
-    def write_step(self):
-        self.file.write(f"{self.task.step_count} {self.layer is self.task.network[4]}\n")
+        self.task, self.file = task, open(task.config["path"], "a", buffering=1)  # noqa: SIM115
+        weakref.finalize(task, self.file.close)
 
 
 class ReferringLogTask(BatchSizeTask):
     step_count = 0
 
-    def open_log(self):
-        return TaskLog(self)
-
     def compute_loss(self, outputs, labels):
         if self.step_count == 0:
-            self.log = self.open_log()
+            self.log = TaskLog(self)
         self.step_count += 1
-        self.log.write_step()
+        self.log.file.write(f"{self.log.task.step_count}\n")
         return super().compute_loss(outputs, labels)
 
 
-def test_instance_that_trains_takes_no_step_on_zeros_for_a_log_that_refers_to_it(monkeypatch, tmp_path):
+def test_log_that_the_finalizer_of_its_task_closes_stays_open_after_a_failover(monkeypatch, tmp_path):
     monkeypatch.setattr(nn, "batch_sizes", [], raising=False)
     run = start_run(ReferringLogTask, path=str(path := tmp_path / "log"))
     run.train_window(run.batches[:2])
-    nn.batch_sizes.clear()
     fail_over(run)
-    assert id(run.trainer._engine.model.task) not in dict(nn.batch_sizes)
+    gc.collect()
     run.train_window(run.batches[2:3])
-    assert path.read_text().endswith("\n3 True\n")
+    assert path.read_text().endswith("\n3\n")

@@ -42,6 +42,19 @@ class DerivedHistory(Schedule):
         return 1 + self.history[-1]
 
 
+class AliasedMethod(Schedule):
+    def compute_factor(self):
+        return 1 + self.step
+
+    factor = property(compute_factor)
+
+    def get_factor(self, step=None):
+        if step is not None:
+            self.step = step
+            return self.compute_factor()
+        return self.factor
+
+
 class OptionalIncrement(Schedule):
     def get_factor(self, advances=False):
         if advances:
@@ -227,17 +240,6 @@ class RoundingLogger(Schedule):
         return 1
 
 
-class ScratchInOtherMethod(Schedule):
-    def compute_ratio(self, step):
-        return self.step / step
-
-    def get_factor(self, step=1):
-        if step:
-            self.step = step
-            return self.compute_ratio(step)
-        return 1
-
-
 class VariableRoundingLogger(RoundingLogger):
     def get_factor(self, step=None):
         if step is not None:
@@ -283,6 +285,7 @@ class SharedMethodTask(ConfigurableTask):
     [
         OptionalAssignment,
         DerivedHistory,
+        AliasedMethod,
         OptionalIncrement,
         EarlyReturn,
         ZeroDefault,
@@ -317,7 +320,6 @@ def test_write_that_only_the_steps_argument_selects_pauses_the_run(monkeypatch, 
         BuiltinNameMeter,
         RecordLogger,
         RoundingLogger,
-        ScratchInOtherMethod,
         VariableRoundingLogger,
         ScratchWithStatistic,
     ],

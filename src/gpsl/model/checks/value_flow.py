@@ -26,7 +26,6 @@ RECEIVER_NAMES = ("self", "cls")
 _DEFERRING_NODE_TYPES = (ast.FunctionDef, ast.Lambda, ast.Yield, ast.YieldFrom)
 """Code with these can run after a step's write, as a gradient hook does."""
 _ENTRY_NAMES = ("forward", "backward")
-_MAX_CALL_DEPTH = 2
 _LIBRARY_NAMES = ("torch", "nn", "F", "np", "numpy")
 _FUNCTION_MODULES = {"torch": torch, "F": torch.nn.functional, "np": np, "numpy": np, "math": math}
 
@@ -132,24 +131,8 @@ class ValueFlow:
     def _is_scratch_attribute(self, name: str) -> bool:
         """Return whether each read of `name` follows an assignment in the same call."""
         return all(
-            _reads_only_own_attribute(reader, name) and self._follows_assignment(reader, name)
+            _reads_only_own_attribute(reader, name) and _has_preceding_assignment(reader, f"self.{name}")
             for reader in self._readers.get(name, ())
-        )
-
-    def _follows_assignment(self, statement: Statement, name: str, depth: int = 0) -> bool:
-        """Return whether the method of `statement`, or each of its callers, first assigns `self.<name>`."""
-        function = statement.function
-        if any(isinstance(x, _DEFERRING_NODE_TYPES) for x in list(ast.walk(function))[1:]):
-            return False
-        if _has_preceding_assignment(statement, f"self.{name}"):
-            return True
-        if not isinstance(function, ast.FunctionDef) or function.decorator_list or depth == _MAX_CALL_DEPTH:
-            return False
-        is_called_implicitly = function.name in _ENTRY_NAMES or function.name.endswith("__")
-        callers = () if is_called_implicitly else self._readers.get(function.name, ())
-        return bool(callers) and all(
-            _only_calls_own_method(x, function.name) and self._follows_assignment(x, name, depth + 1)
-            for x in callers
         )
 
     def _is_entry_of_dict_literal(self, node: ast.expr, function: Function) -> bool:
@@ -277,13 +260,6 @@ def _reads_only_own_attribute(reader: Statement, name: str) -> bool:
     return all(ast.unparse(x) in paths for x in _list_references(reader, name))
 
 
-def _only_calls_own_method(caller: Statement, name: str) -> bool:
-    """Return whether `caller` uses `name` only as `self.<name>(...)`, outside a generator expression."""
-    callees = {x.func for x in caller.list_calls() if ast.unparse(x.func) == f"self.{name}"}
-    is_deferred = any(isinstance(x, ast.GeneratorExp) for x in caller.list_nodes())
-    return not is_deferred and callees.issuperset(_list_references(caller, name))
-
-
 def _list_references(statement: Statement, name: str) -> list[ast.AST]:
     nodes = statement.list_nodes()
     return [x for x in nodes if get_name(x) == name or (isinstance(x, ast.Constant) and x.value == name)]
@@ -291,6 +267,8 @@ def _list_references(statement: Statement, name: str) -> list[ast.AST]:
 
 def _has_preceding_assignment(reader: Statement, path: str) -> bool:
     """Return whether each path through its function assigns `path` before it reaches `reader`."""
+    if any(isinstance(x, _DEFERRING_NODE_TYPES) for x in list(ast.walk(reader.function))[1:]):
+        return False
     blocks = (
         getattr(node, field, None) for node in ast.walk(reader.function) for field in ("body", "orelse")
     )

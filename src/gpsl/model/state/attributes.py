@@ -8,7 +8,7 @@ import contextlib
 import copy
 import functools
 from collections import deque
-from collections.abc import Callable, Iterable, Iterator, Mapping, Set
+from collections.abc import Callable, Iterable, Iterator, Set
 from typing import Any
 
 import numpy as np
@@ -18,7 +18,7 @@ from torch.utils._pytree import tree_leaves, tree_map_only
 from gpsl.errors import TaskError
 from gpsl.model.checks.change_guard import MAX_COPIED_BYTES, ChangeGuard, Objects
 from gpsl.model.checks.hidden_state import DESCRIPTOR, Queries
-from gpsl.model.object_kinds import MAX_SEARCHED_ITEMS, is_helper_class, is_process_local, iterate_referents
+from gpsl.model.object_kinds import MAX_SEARCHED_ITEMS, is_process_local, iterate_referents
 from gpsl.model.splitting.model_part import join_path
 from gpsl.model.state.alias_table import (
     Arrays,
@@ -128,22 +128,11 @@ class AttributeStore:
             self._local_objects[path] = copy.copy(value) if isinstance(value, dict | list) else value
         self._initial_checkpoint.undo_changes()
 
-    def adopt_local_objects(
-        self, other: "AttributeStore", other_ids: Set[int], counterparts: Mapping[int, object]
-    ) -> None:
-        """Take those that the steps of another instance have created, unless they refer to `other_ids`.
-
-        An attribute of such an object whose id is in `counterparts` first gets this instance's counterpart.
-        """
+    def adopt_local_objects(self, other: "AttributeStore", other_ids: Set[int]) -> None:
+        """Take those that the steps of another instance have created, unless they refer to `other_ids`."""
         for path, value in other._select_local_objects(other._list_objects()).items():
-            kind: type = type(value)
-            attributes = getattr(value, "__dict__", {}) if is_helper_class(kind) else {}
-            replaced = {name: x for name, x in attributes.items() if id(x) in counterparts}
-            attributes.update({name: counterparts[id(x)] for name, x in replaced.items()})
-            if other_ids.isdisjoint(map(id, iterate_referents(value, counterparts.values()))):
+            if other_ids.isdisjoint(map(id, iterate_referents(value))):
                 self._local_objects[path] = value
-            else:
-                attributes.update(replaced)
 
     def restore_local_objects(self, tree: dict[str, Any]) -> bool:
         """Give each process-local attribute of `tree` its last object. Return whether all are open."""

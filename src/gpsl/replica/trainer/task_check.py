@@ -138,18 +138,29 @@ class TaskCheck:
                         return
                 raise
 
+    def _build_reference_model(self, inputs: torch.Tensor) -> SplitModel:
+        """The check of `build_server_model` is omitted if its global hook breaks a strict `torch.export`."""
+        seed, device = self.settings.training.seed, self.device
+        try:
+            return SplitModel(
+                load_task(self.settings),
+                seed,
+                device,
+                lambda half: watch_code_before_cut(half, inputs, "build_server_model"),
+            )
+        except BuilderChangeError:
+            raise
+        except TaskError as error:
+            logger.warning("building the models again without a global hook: %s", describe_exception(error))
+        return SplitModel(load_task(self.settings), seed, device)
+
     def _train_reference_model(
         self, source: SplitModel, initial_state: memoryview, row_count: int, losses: _Results
     ) -> Generator[None, None, tuple[memoryview, _Results]]:
         """Add each completed step to `losses`. Return the middle state, and the results after it."""
         seed, device = self.settings.training.seed, self.device
         inputs = self._decode_inputs(self._select_rows(0, row_count)[0])
-        model = SplitModel(
-            load_task(self.settings),
-            seed,
-            device,
-            lambda half: watch_code_before_cut(half, inputs, "build_server_model"),
-        )
+        model = self._build_reference_model(inputs)
         trees = decode_state(initial_state)
         server = model.server
         with watch_code_before_cut(server.model, inputs, OPTIMIZER_BUILDERS):

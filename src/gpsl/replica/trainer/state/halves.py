@@ -242,26 +242,13 @@ class SplitModel:
             own_ids = {i for _, store in self.stores for i in store.list_mutable_ids()}
             other_ids = {i for _, store in other.stores for i in store.list_mutable_ids()}
             other_ids = (other_ids | set(other._list_addresses().values())) - own_ids
-            own_objects = self._list_task_and_modules()
-            counterparts = {
-                id(x): own_objects[path]
-                for path, x in other._list_task_and_modules().items()
-                if path in own_objects
-            }
             other._create_local_objects(layout)
         for (_, store), (_, other_store) in zip(self.stores, other.stores, strict=True):
-            store.adopt_local_objects(other_store, other_ids, counterparts)
+            store.adopt_local_objects(other_store, other_ids)
             other_store.reset_attributes()  # Otherwise its finalizer could close them.
         if not all(self._reset_objects(trees, pipeline, total_steps)):  # One refers to its own instance.
             self._create_local_objects(layout)
             self._reset_objects(trees, pipeline, total_steps)
-
-    def _list_task_and_modules(self) -> dict[str, object]:
-        halves = self.client, self.server
-        return {
-            "task": self.task,
-            **{path: x for half in halves for path, x in half.model.named_modules(prefix=half.name)},
-        }
 
     def _create_local_objects(self, layout: Layout) -> None:
         optimizers = [half.optimizer for half in (self.server, self.client) if half.optimizer]
