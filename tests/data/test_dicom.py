@@ -355,7 +355,13 @@ WRONG_SIGN_MARK = pytest.mark.xfail(
 
 
 @pytest.mark.parametrize(
-    "compression", [pytest.param(uid.JPEGLosslessSV1, marks=WRONG_SIGN_MARK), uid.JPEG2000Lossless]
+    "compression",
+    [
+        pytest.param(uid.JPEGLosslessSV1, marks=WRONG_SIGN_MARK),
+        pytest.param(uid.JPEGLSLossless, marks=WRONG_SIGN_MARK),
+        pytest.param(uid.HTJ2KLossless, marks=WRONG_SIGN_MARK),
+        uid.JPEG2000Lossless,
+    ],
 )
 def test_signed_jpeg_frame_starts_at_bit_0_whatever_the_high_bit(compression):
     frame = ENCODERS[compression](SIGNED_12.astype(np.uint16) & 0x0FFF)

@@ -30,7 +30,11 @@ class AcceptedLossFile:
         except FileNotFoundError:
             return []
         except (OSError, UnicodeDecodeError, msgspec.DecodeError) as error:
-            logger.warning("cannot read %s, so the ledger may lack an accepted loss: %s", self._path, error)
+            logger.warning(
+                "cannot read %s, so the ledger may lack an accepted loss; repair or delete the file: %s",
+                self._path,
+                error,
+            )
             return []
 
     def write_losses(self, losses: list[RecordRecoveryLoss]) -> None:

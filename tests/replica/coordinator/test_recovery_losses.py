@@ -95,3 +95,12 @@ def test_unusable_file_of_losses_prevents_no_override(tmp_path, caplog):
     file = AcceptedLossFile(tmp_path)
     file.write_losses([LOSS])
     assert file.read_losses() == [] and caplog.text.count("cannot ") == 2
+
+
+def test_damaged_file_of_losses_is_kept_until_the_next_override(tmp_path, caplog):
+    (path := tmp_path / "accepted-losses").write_bytes(content := b'{"format_version":1,"losses":[{"op')
+    file = AcceptedLossFile(tmp_path)
+    assert file.read_losses() == [] and path.read_bytes() == content
+    assert "repair or delete the file" in caplog.text
+    file.write_losses([LOSS])
+    assert file.read_losses() == [LOSS]
