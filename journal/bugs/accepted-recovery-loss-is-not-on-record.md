@@ -16,3 +16,5 @@ They change no verdict: the clients' records decide that.
 **A restart before the commit** dropped the entry, as an independent test had read, because the replica kept it only in memory. It is now also in the file `accepted-losses` until it is applied. `test_loss_survives_a_restart_before_its_commit`.
 
 **The entry remains** if the missing replica returns in time and nothing is lost. It states that the operator accepted the loss, which stays true, and it changes no verdict.
+
+**A damaged file** is not removed, because it may be the only record of its loss. It prevents neither a start nor an override, and the warning now names the remedy. `test_damaged_file_of_losses_is_kept_until_the_next_override`.

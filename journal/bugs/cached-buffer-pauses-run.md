@@ -11,3 +11,6 @@ Case `cached_buffer_pauses_run_after_failover`, found by an independent test of 
 **Test.** tests/model/test_code_patterns.py.
 
 **Cost.** Not measured.
+
+**Open.** Other ways to overwrite a buffer, such as `buffer[:] = value` in a loop, still pause the run. Since [large caches have checksums](failover-empties-functools-cache.md#numpy-arrays-and-large-caches),
+that includes a cache of over 128 buffers, as an independent test found. Omitting those checksums would again accept a large cache of trained weights. `xfail` in tests/known_issues/test_shared_value_limits.py.

@@ -14,4 +14,5 @@ If the constructor or the builder has filled it, each client gets a copy with th
 
 **Test.** The stores `instance_cache`, `closure_cache`, `filled_cache` and `filled_cache_new_key` in tests/client/test_shared_task.py.
 
-**Cost.** Not measured: one cache for each client, which computes and keeps its own later results.
+**Cost.** One cache for each client, which computes and keeps its own later results. With a cache that the Task's constructor has filled,
+a simulation of 50 clients used 2,218 MB, against 651 MB before d316f4df (one run of an independent test).

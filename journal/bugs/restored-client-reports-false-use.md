@@ -11,7 +11,7 @@ client's last withdrawal.
 each departure or deferral.
 
 **Limit.** A backup that was taken while another client departed can still lack the last revision of a window's
-substitutes, and the lookup cannot see that. The full audit can.
+substitutes, and the lookup cannot see that. The full audit can. tests/known_issues/test_record_limits.py has an `xfail`.
 
 **Test.** `test_each_session_repeats_all_withdrawals_of_its_client` in
 tests/simulations/cluster/test_epoch_membership.py.

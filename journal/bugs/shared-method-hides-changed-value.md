@@ -34,3 +34,6 @@ A local dict that only the logger reads equals a literal (`VariableRoundingLogge
 
 **Failed attempt.** Counting an assignment in every calling method. A stored bound method or `property(method)` is a caller that the flow does not see, so clients silently kept a schedule's first value
 (`method_under_second_name_hides_schedule`, by an independent test). Test: `AliasedMethod`. `ScratchInOtherMethod` pauses the run again.
+
+**Open.** An independent test found that a change through a local alias, as in `history = self.history; history.append(1 / self.step)`, hides the schedule, because the flow is by attribute names.
+No fix was tried. `xfail` in tests/known_issues/test_shared_value_limits.py.

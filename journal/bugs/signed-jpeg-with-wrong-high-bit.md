@@ -2,7 +2,7 @@
 
 A lead from an independent test of the decoders.
 
-**Symptom.** With BitsStored 12 and HighBit 15, the darker half of a lossless JPEG or JPEG-LS image becomes its brightest.
+**Symptom.** With BitsStored 12 and HighBit 15, the darker half of a JPEG, JPEG-LS or HTJ2K image becomes its brightest.
 
 **Cause.** The sign is taken from HighBit, but the values of a JPEG frame start at bit 0.
 

@@ -12,4 +12,4 @@ Case `truncated_chain_passes_frozen_audit`, found by an independent test of the 
 
 **Cost.** One integer in each progress record, and the audit reads the progress files. Not measured.
 
-**Open.** Progress records of 0.5.0 state no length, and no record states the links after the last report.
+**Open.** Progress records of 0.5.0 state no length, and no record states the links after the last report (`xfail` in tests/known_issues/test_record_limits.py).

@@ -363,3 +363,11 @@ at 3219e548, dropped no sample and passed their audits. Each three had equal bat
 | A corrected DICOM header or Task's group of a trained sample | open | It can be missed until the next inventory; tests/known_issues/test_patient_limits.py |
 | restart_in_dicom_outage_drops_healthy_samples | fixed | tests/client/test_patient_changes.py; journal/bugs/dicom-outage-moves-split.md |
 | start_in_dicom_outage_trains_validation_patients | open | No fix was tried. The same journal file; tests/known_issues/test_patient_limits.py |
+| Chain links that are cut off after the last progress report | open | No record states them. bugs/truncated-chain-passes-frozen-audit; xfail in tests/known_issues/test_record_limits.py |
+| A backup lacks the last revision of a window's substitutes | open | The leader reports a used window and its attempt, but no revision. bugs/restored-client-reports-false-use; xfail in the same file |
+| `has_fixed_order` disables the use log of a twice-interrupted inventory | open | The log would load every sample twice. bugs/resumed-inventory-trusts-stale-hashes; xfail in the same file |
+| An alias in a shared helper hides a schedule | open | bugs/shared-method-hides-changed-value; xfail in tests/known_issues/test_shared_value_limits.py |
+| Over 128 cached scratch buffers pause a run after a failover | open | One such buffer does too. bugs/cached-buffer-pauses-run; xfail in the same file |
+| `split_model` twice on one model with a non-persistent buffer | open | bugs/second-split-of-one-model-is-refused; xfail in the same file |
+| A damaged `accepted-losses` is never removed | ruled out | It may be the only record of its loss, and only causes a warning. `test_damaged_file_of_losses_is_kept_until_the_next_override` |
+| Signed JPEG-LS and HTJ2K frames with a wrong HighBit | open | bugs/signed-jpeg-with-wrong-high-bit; xfails in tests/data/test_dicom.py |
