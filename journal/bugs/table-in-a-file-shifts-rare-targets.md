@@ -15,6 +15,8 @@ Found by an independent test of [the snapshot](rejected-load-overwrites-shared-t
 
 **Regression,** found by an independent test as `reverted_correction_ends_healthy_epoch`. With a table that is indexed by path, a client lost its epoch when a correction was reverted: the probe had the corrected target, and the row looked uncorrected. Corrected rows are no longer probed. `test_reverted_correction_of_a_table_that_is_indexed_by_path_keeps_the_epoch` shows it. A correction of one of the 18 evenly spaced probes still counts as a shift.
 
+**Regression,** found by an independent test as `added_row_reseeds_augmentation_of_open_epoch`. After an added row, a client without ids refused its own epoch if its dataset augmented with a private generator. The aligning `Subset` changed the generator's path, and so its seed. The aligned loader now uses the paths of the Task's dataset. `test_added_row_keeps_the_seeds_of_private_generators` shows it.
+
 | Option | Result |
 | --- | --- |
 | Hash the files and objects that a load overwrites | Not built: a log, or a table that is indexed by path, would cost a healthy client its epoch. |

@@ -191,6 +191,7 @@ at 3219e548, dropped no sample and passed their audits. Each three had equal bat
 | snapshot_makes_task_array_unresizable | fixed | `test_unshared_array_is_restored_and_stays_resizable`. Open for a large or shared array, and for an `mmap`: `test_array_above_the_copy_limit_stays_resizable`, `test_load_can_resize_an_array_and_close_a_mapping`. |
 | repeated_load_keeps_stale_table, resize_of_task_attribute_stalls_run | fixed | `test_load_that_resizes_an_array_is_not_repeated` |
 | reverted_correction_ends_healthy_epoch | fixed | journal/bugs/table-in-a-file-shifts-rare-targets.md; `test_reverted_correction_of_a_table_that_is_indexed_by_path_keeps_the_epoch` |
+| added_row_reseeds_augmentation_of_open_epoch | fixed | journal/bugs/table-in-a-file-shifts-rare-targets.md; `test_added_row_keeps_the_seeds_of_private_generators` |
 | restored_offsets_index_new_file | fixed | `test_offsets_are_not_restored_without_their_file` |
 | snapshot_retains_evicted_cache_entries | fixed | `test_snapshot_does_not_retain_an_evicted_cache_entry`. A cache that a dataset method itself changes is still copied once for each open epoch. |
 | A table that no snapshot restores, such as a file | open | Fixed unless a split is redrawn. Then a shift is detected if the targets follow from `labels.csv`, and costs samples. journal/bugs/table-in-a-file-shifts-rare-targets.md; README; two xfail tests |

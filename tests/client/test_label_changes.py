@@ -529,6 +529,32 @@ def test_correction_of_a_table_that_is_indexed_by_path_keeps_the_epoch(tmp_path)
         check_targets(clinic, "plain", name, compute_activations(worker, allocation, position)[1])
 
 
+@pytest.mark.parametrize("is_allocated", [False, True])
+def test_added_row_keeps_the_seeds_of_private_generators(tmp_path, is_allocated):
+    class AugmentingWrapper(Wrapper):
+        def __init__(self, images):
+            super().__init__(images)
+            self.generator = np.random.default_rng(1)
+
+        def __getitem__(self, index):
+            image, labels = self.images[index]
+            return image + torch.tensor(self.generator.normal(0, 1, image.shape)).float(), labels
+
+    def load_dataset(_):
+        return AugmentingWrapper(load_images(tmp_path, "labels.csv"))
+
+    clinic, worker = Clinic(tmp_path, 0), start_worker(tmp_path, epochs=2, load_dataset=load_dataset)
+    allocation = open_epoch(worker, 0)
+    expected = compute_activations(worker, allocation, 0) if is_allocated else None
+    clinic.labels[min(clinic.spare_names)] = 0
+    clinic.write_tables()
+    worker._source.call_load_dataset(1, 1)
+    actual = compute_activations(worker, allocation, 0)
+    assert not worker._epochs.data_by_epoch[0].is_load_rejected
+    if expected:
+        np.testing.assert_array_equal(actual[0], expected[0])
+
+
 def test_reverted_correction_of_a_table_that_is_indexed_by_path_keeps_the_epoch(tmp_path):
     clinic, worker, first_name = start_task_with_table_file(tmp_path, 20, split_randomly, True)
     names = list_names(worker, allocation := open_epoch(worker, 0), tmp_path)

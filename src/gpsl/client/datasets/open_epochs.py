@@ -276,7 +276,8 @@ class OpenEpochs:
         elif is_accepted := (aligned := matcher.align_dataset()) is not None:
             candidate.current_list, candidate.needs_use_log = data.current_list, data.needs_use_log
             if aligned is not None and aligned is not candidate.loader.dataset:
-                candidate.loader = SampleLoader(aligned, self.source.engine)
+                inner_loader, candidate.loader = candidate.loader, SampleLoader(aligned, self.source.engine)
+                candidate.loader.adopt_generators(inner_loader)
                 candidate.loader.on_load = self.source.on_load
         if is_accepted and data.allocation:
             candidate.content_probes = b""

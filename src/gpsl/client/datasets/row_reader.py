@@ -89,6 +89,10 @@ class RowReader:
             _report_cached_images(self.dataset, rows)
         return batch[0], batch[1]
 
+    def adopt_generators(self, inner_reader: "RowReader") -> None:
+        """Seed as `inner_reader`, whose dataset this one wraps. A seed depends on the generator's path."""
+        self._generators = inner_reader._generators
+
     def encode_random_states(self) -> bytes:
         """Return a value that changes with each random number that the dataset draws."""
         return encode_generator_states() + self._generators.encode_states()
