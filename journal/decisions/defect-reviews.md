@@ -248,9 +248,14 @@ at 3219e548, dropped no sample and passed their audits. Each three had equal bat
 | `run_without_validation_hides_lost_runs` | fixed | unknown-weights-validate-lost-runs.md; `test_run_without_validation_does_not_hide_the_earlier_runs` |
 | `wrapper_with_integer_column_validates_copies` | fixed | caching-subclass-validates-copies.md; `test_copies_are_skipped_behind_a_wrapper_with_an_integer_column`. Another column of small, distinct integers still looks like a permutation, which the manual states. |
 | `inserted_image_directory_skips_validation` | fixed | inserted-part-changes-history-keys.md; `test_inserted_and_removed_image_directories_skip_no_kept_image` |
-| `inserted_part_validates_trained_samples` | fixed | The same; `test_moved_parts_validate_exactly_their_untrained_samples`. An insertion together with a changed transform is open: README line and xfail. |
-| `inserted_part_skips_all_validation` | open, narrowed | The same. The untrained samples of the moved parts are validated. The other skips follow from `inserted_part_moves_large_ids`. The script stays. |
-| `added_datasets_skip_untrained_samples` | fixed | The same; `test_added_datasets_with_equal_ids_skip_no_sample` |
+| `inserted_part_validates_trained_samples`, `insertion_with_growth_validates_trained_samples`, `removal_down_to_one_part_validates_trained_samples` | open | The same, with two failed attempts by input probes. Scripts, README line and xfail. |
+| `inserted_part_skips_all_validation` | open | The same. Script and README line. |
+| `added_datasets_skip_untrained_samples` | open | The same. No distinct offset is stable under every `+`. Script, README line and xfail. |
+| `appended_part_with_oversampling_skips_validation` | fixed | The same, by undoing the distinct offsets; `test_part_that_is_appended_by_addition_skips_no_sample_with_oversampling` |
+| `part_probe_loads_excluded_samples` | fixed | The same, by deleting the input probes; `test_rows_that_a_subset_excludes_are_not_loaded` |
+| `appended_part_is_mistaken_for_moved_part` | fixed | The same; `test_appended_part_that_repeats_rows_of_a_grown_part_skips_no_sample` |
+| `moved_part_withdraws_admissions_of_held_out_groups` | fixed | The same; `test_untrained_groups_stay_admitted_after_the_first_part_was_absent` |
+| Lead: `copied_keys` and `earlier_run_keys` are not mapped after a move | fixed | The same; `test_moved_copy_of_a_trained_image_is_skipped_after_a_state_loss`. `earlier_run_keys` has the same mapping, and no test of its own. |
 | `+` on the first part moves the samples of the later parts | inherent | growth-moves-samples-of-other-part.md. 0.5.0 moved those of the first part instead. README line and xfail. |
 | Three false sentences in docs/reference/validation.md | fixed | Insertion and reordering, nested parts, and wrappers of a caching subclass |
 | Lead: an uncommitted first inventory, samples that move to validation, then a state loss | fixed | unknown-weights-validate-lost-runs.md; `test_uncommitted_first_inventory_does_not_hide_the_earlier_runs` |

@@ -62,17 +62,6 @@ class SampleIds(NamedTuple):
         return cls(keys, keys, np.full(len(keys), INPUT_FORMAT, np.uint8))
 
 
-class KeyedPart(NamedTuple):
-    """An innermost part of a `ConcatDataset`. The key of a row is its id hash plus `offset`."""
-
-    dataset: Any
-    id_hashes: Array
-    has_images: bool
-    offset: int
-    summed_offset: int
-    """The `offset` of 0.5.0, which nested parts can share."""
-
-
 def hash_texts(values: Iterable[object]) -> Array:
     texts = (str(value).encode(errors="surrogatepass") for value in values)
     return np.frombuffer(b"".join(hashlib.blake2b(text, digest_size=8).digest() for text in texts), "<u8")
@@ -106,59 +95,27 @@ def list_sample_ids(source: "DatasetSource", dataset: Any, has_part_indices: boo
 
     Without `has_part_indices`, a sample has the same key in each part of a `ConcatDataset`, and outside it.
     """
-    return list_ids_and_parts(source, dataset, has_part_indices)[0]
 
+    def resolve_ids(dataset: Any) -> SampleIds | None:
+        if (ids := getattr(dataset, "sample_ids", None)) is not None and len(ids) == len(dataset):
+            return _hash_ids(dataset, list(ids), source.context.data_dir)
+        if layer := _remove_layer(dataset):
+            inner = resolve_ids(layer[0])
+            return inner and SampleIds(*(array[layer[1]] for array in inner))
+        if not isinstance(dataset, ConcatDataset):
+            return None
+        parts = list(filter(None, map(resolve_ids, dataset.datasets)))
+        if has_part_indices:
+            parts = [part._replace(keys=part.keys + np.uint64(index)) for index, part in enumerate(parts)]
+        is_complete = len(parts) == len(dataset.datasets)
+        return SampleIds(*map(np.concatenate, zip(*parts, strict=True))) if is_complete else None
 
-def list_ids_and_parts(
-    source: "DatasetSource", dataset: Any, has_part_indices: bool
-) -> tuple[SampleIds | None, list[KeyedPart]]:
-    """Return `list_sample_ids`, and the innermost `ConcatDataset` parts if the keys have their offsets."""
     with contextlib.suppress(Exception):  # The method need only support the training dataset.
         if (task_ids := source.get_sample_ids(dataset)) is not None and len(task_ids) == len(dataset):
             default_ids = find_sample_ids(dataset)
             if default_ids is None or list(task_ids) != list(default_ids):
-                return SampleIds.from_keys(hash_texts(task_ids)), []
-    parts: list[KeyedPart] = []
-    has_summed_offsets = source.has_former_split or source.has_indexed_parts
-
-    def resolve_ids(dataset: Any, path: tuple[tuple[int, int], ...]) -> tuple[SampleIds | None, int]:
-        """Also return the nesting depth of the first part. `path` is that of `_compute_part_offset`."""
-        if (sample_ids := getattr(dataset, "sample_ids", None)) is not None and len(sample_ids) == len(
-            dataset
-        ):
-            return _hash_ids(dataset, list(sample_ids), source.context.data_dir), 0
-        if layer := _remove_layer(dataset):
-            inner, depth = resolve_ids(layer[0], path)
-            return inner and SampleIds(*(array[layer[1]] for array in inner)), depth
-        if not isinstance(dataset, ConcatDataset):
-            return None, 0
-        part_ids, first_depth = [], 0
-        for index, part in enumerate(dataset.datasets):
-            part_path = (*path, (first_depth, index)) if index else path
-            ids, depth = resolve_ids(part, part_path)
-            if ids is None:
-                return None, 0
-            first_depth = first_depth if index else depth
-            if has_part_indices and not depth:
-                summed_offset = sum(level[1] for level in part_path)
-                offset = summed_offset if has_summed_offsets else _compute_part_offset(part_path)
-                parts.append(KeyedPart(part, ids.keys, bool(ids.formats.any()), offset, summed_offset))
-                ids = ids._replace(keys=ids.keys + np.uint64(offset))
-            part_ids.append(ids)
-        return SampleIds(*map(np.concatenate, zip(*part_ids, strict=True))), first_depth + 1
-
-    ids = resolve_ids(dataset, ())[0]
-    return ids, parts if ids else []
-
-
-def _compute_part_offset(path: tuple[tuple[int, int], ...]) -> int:
-    """Return a distinct offset for each position of `split_dataset`. A flat part has its index.
-
-    `path` has, for each level with an index above 0, the nesting depth of its first part and that index.
-    """
-    if len(path) <= 1 and not any(depth for depth, _ in path):
-        return sum(index for _, index in path)
-    return int(hash_texts([path])[0])
+                return SampleIds.from_keys(hash_texts(task_ids))
+    return resolve_ids(dataset)
 
 
 def describe_row(dataset: Any, row: int) -> str:

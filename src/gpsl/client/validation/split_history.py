@@ -18,15 +18,13 @@ from msgspec.structs import replace
 
 from gpsl.client.datasets.sample_keys import INPUT_FORMAT, UNREADABLE_KEY, SampleIds
 from gpsl.client.validation.key_sets import find_members
-from gpsl.client.validation.moved_parts import PartRecord, ProbedParts, map_moved_keys
+from gpsl.client.validation.moved_images import map_moved_keys
 from gpsl.client.validation.split_listing import KeyKind, SplitListing
 from gpsl.protocol.validation_skips import SkipCause
 from gpsl.sampling.draws import Array
 
 MAX_REMOVED_INPUT_FRACTION = 0.1
 """If more inputs are gone, the transform may have changed, and then no input identifies its sample."""
-_REMOVED_KEY_FACTOR = np.uint64(0x9E3779B97F4A7C15)
-"""It is odd, so the products of distinct keys are distinct."""
 _TRAINED_DTYPE = np.dtype([("key", "<u8"), ("generation", "<i4"), ("stem", "<u8"), ("format", "u1")])
 _ADMITTED_DTYPE = np.dtype([("key", "<u8"), ("generation", "<i4")])
 
@@ -46,10 +44,6 @@ class SplitHistory(msgspec.Struct, frozen=True):
     """Whether `TrainedImages` has covered all generations."""
     encoded_listed_groups: bytes = b""
     """`_combine_groups` of the validation rows of the last generation. Format 1 lacks it and the rest."""
-    part_records: tuple[PartRecord, ...] = ()
-    """The `ConcatDataset` parts whose offsets the keys have."""
-    has_moved_parts: bool = False
-    """Whether `follow_parts` has changed the keys, so that those of an earlier summary name other samples."""
     patient_digests: tuple[bytes, ...] = ()
     """Those of the last generation's listing, sorted."""
 
@@ -112,33 +106,24 @@ class SplitHistory(msgspec.Struct, frozen=True):
             kind=listing.kind if listing.validation_reader else self.kind,
             problem=listing.problem if listing.validation_reader else None,
             encoded_listed_groups=_combine_groups(keys, listing.validation_groups).tobytes(),
-            part_records=listing.parts.records or self.part_records,
             patient_digests=tuple(sorted(listing.patient_digests)),
         )
         return history._withdraw_trained_groups(listing)
 
-    def follow_parts(self, parts: ProbedParts) -> Self:
-        """Return the history with the keys that its samples have in `parts`.
-
-        If a part has moved, each sample that is not found loses its admission, or counts as removed.
-        """
-        mapping = map_moved_keys(self.part_records, parts) if self.kind == "base_ids" else None
-        if mapping is None:
+    def follow_moved_images(self, listing: SplitListing) -> Self:
+        """Return the history with the keys that its images have in `listing`."""
+        if self.kind != "base_ids":
             return self
-        trained, is_trained = _select_rows(self._trained, mapping.former_keys)
-        trained["key"] = mapping.current_keys[is_trained]
-        removed = self._trained[~find_members(self._trained["key"], mapping.former_keys)]
-        removed["key"][removed["format"] == 0] *= _REMOVED_KEY_FACTOR  # Another part may have their ids.
-        admitted, is_admitted = _select_rows(self._admitted, mapping.former_keys[mapping.is_distinct])
-        admitted["key"] = mapping.current_keys[mapping.is_distinct][is_admitted]
+        trained_keys = map_moved_keys(self._trained["key"], listing)
+        admitted_keys = map_moved_keys(self._admitted["key"], listing)
+        if (trained_keys == self._trained["key"]).all() and (admitted_keys == self._admitted["key"]).all():
+            return self
+        trained, admitted = self._trained.copy(), self._admitted.copy()
+        trained["key"], admitted["key"] = trained_keys, admitted_keys
         return replace(
             self,
-            encoded_trained=_merge_rows(trained, removed),
-            encoded_admitted=_merge_rows(admitted),
-            encoded_listed_keys=b"",
-            encoded_listed_groups=b"",
-            part_records=parts.records,
-            has_moved_parts=True,
+            encoded_trained=_merge_rows(trained[np.argsort(trained["generation"])]),
+            encoded_admitted=_merge_rows(admitted[np.argsort(-admitted["generation"])]),
         )
 
     def add_past_admissions(self, keys: Array) -> Self:
@@ -245,12 +230,6 @@ def _build_admitted_rows(keys: Array, generation: int) -> Array:
     rows = np.empty(len(keys), _ADMITTED_DTYPE)
     rows["key"], rows["generation"] = keys, generation
     return rows
-
-
-def _select_rows(rows: Array, keys: Array) -> tuple[Array, Array]:
-    """Return a copy of the row of each of `keys` that the sorted `rows` have, and the mask of those keys."""
-    is_member = find_members(keys, rows["key"])
-    return rows[np.searchsorted(rows["key"], keys[is_member])], is_member
 
 
 def _combine_groups(keys: Array, groups: Array) -> Array:

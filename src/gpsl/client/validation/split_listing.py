@@ -30,12 +30,10 @@ from gpsl.client.datasets.sample_keys import (
     hash_texts,
     is_held_out,
     list_group_keys,
-    list_ids_and_parts,
     list_sample_ids,
 )
 from gpsl.client.datasets.sample_search import compute_signature
 from gpsl.client.validation.key_sets import find_members, sort_distinct_keys
-from gpsl.client.validation.moved_parts import ProbedParts, probe_keyed_parts
 from gpsl.data.labels_file import hash_loaded_patients
 from gpsl.errors import TaskError
 from gpsl.protocol.validation_skips import SkipCause
@@ -64,8 +62,6 @@ class SplitListing:
     training_groups: Array = dataclasses.field(default_factory=_NO_KEYS.copy)
     validation_groups: Array = dataclasses.field(default_factory=_NO_KEYS.copy)
     """The key of each row's group, such as its patient, or 0."""
-    parts: ProbedParts = dataclasses.field(default_factory=ProbedParts)
-    """Those of the base, for the kind `base_ids`."""
     patient_digests: frozenset[bytes] = frozenset()
     """`hash_loaded_patients` of the labels files that `load_dataset` has opened."""
 
@@ -141,17 +137,17 @@ def _list_samples(
     if kind == "declaration" or (is_held_out(validation) and not has_one_base):
         return dataclasses.replace(listing, training=list_sample_ids(source, training, False) or unknown)
 
-    ids, parts = list_ids_and_parts(source, validation, has_one_base) if reader else (listing.validation, [])
+    ids = list_sample_ids(source, validation, has_one_base) if reader else listing.validation
     training_ids = SampleIds.from_keys(_NO_KEYS) if is_training_empty else None
     is_id_kind = kind not in ("inputs", "base_indices") if is_training_empty else kind != "inputs"
-    if ids and is_id_kind and not training_ids:
-        training_ids, training_parts = list_ids_and_parts(source, training, has_one_base)
-        parts = parts if reader else training_parts
-    if ids and is_id_kind and training_ids:
+    if (
+        ids
+        and is_id_kind
+        and (training_ids := training_ids or list_sample_ids(source, training, has_one_base))
+    ):
         is_overlapping = find_members(ids.keys, training_ids.keys)
         if has_one_base:
-            listing = SplitListing("base_ids", training_reader, reader, training_ids, ids, is_overlapping)
-            return dataclasses.replace(listing, parts=probe_keyed_parts(source, parts))
+            return SplitListing("base_ids", training_reader, reader, training_ids, ids, is_overlapping)
         has_row_numbers = previous_kind == "inputs" or _have_row_numbers(source, training, training_ids, ids)
         if not (has_row_numbers and is_overlapping.any()):
             return SplitListing("ids", training_reader, reader, training_ids, ids, is_overlapping)

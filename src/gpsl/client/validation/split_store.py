@@ -28,6 +28,7 @@ from gpsl.client.state_file import StateFile, StateFileError
 from gpsl.client.validation.former_splits import FORMER_SPLITS_DIRECTORY_NAME, FormerSplit, read_former_split
 from gpsl.client.validation.key_sets import find_members
 from gpsl.client.validation.lineage import Lineage, RunOrigin, find_lineage
+from gpsl.client.validation.moved_images import add_moved_keys
 from gpsl.client.validation.split_history import SplitHistory
 from gpsl.client.validation.split_listing import (
     ID_KINDS,
@@ -172,6 +173,11 @@ class SplitStore:
         with contextlib.suppress(StateFileError):  # Only a run from initial weights needs that file.
             self._save_lost_summary(context)
         stored = self._read_file()
+        stored = replace(
+            stored,
+            copied_keys=add_moved_keys(stored.copied_keys, listing),
+            earlier_run_keys=stored.earlier_run_keys and add_moved_keys(stored.earlier_run_keys, listing),
+        )
         base = self._find_version(context) or self._begin_version(context, listing)
         history = self._add_listing(base, listing, context.step).history
         is_random, is_evaluation = self._source.is_split_random, self._source.engine.settings.is_evaluation
@@ -354,10 +360,8 @@ class SplitStore:
         if known_keys is None:
             is_current = bool(base.summary_digests and (base.history.kind or not len(keys)))
         else:
-            history = base.history.follow_parts(listing.parts)
-            is_current = history.has_listed_groups(keys, listing.validation_groups) and history.has_listed(
-                keys
-            )
+            has_groups = base.history.has_listed_groups(keys, listing.validation_groups)
+            is_current = has_groups and base.history.has_listed(keys)
         if stored.versions and is_current:
             return known_keys
         if lost and lost.has_other_training:
@@ -371,7 +375,7 @@ class SplitStore:
                 with contextlib.suppress(StateFileError), self._source.report_duration():
                     other = self._read_file(path.name)
                     for version in () if other.is_evaluation else other.versions[:1]:
-                        history = version.history.follow_parts(listing.parts)
+                        history = version.history.follow_moved_images(listing)
                         digest = hashlib.sha256(
                             history.encoded_trained
                         ).digest()  # Most runs have equal data.
@@ -430,10 +434,7 @@ class SplitStore:
         if summary and summary.run_id.hex() == run_name:
             if summary.run_id not in (self._run_id, self._source.engine.settings.weights_run_id):
                 summary = summary.restrict_to_all_runs()
-            is_unchanged = summary.has_training_keys(listing) and not summary.has_moved_part(
-                listing, self._salt
-            )
-            training = listing.training if is_unchanged else None
+            training = listing.training if summary.has_training_keys(listing) else None
             digests = (_hash_summary(context.summary),)
             version = _Version(SplitHistory.from_unknown_past(training), digests, summary)
         elif run_name != self._run_name and self._read_file(run_name).versions:
@@ -451,13 +452,10 @@ class SplitStore:
         return replace(version, history=history.add_listing(listing, step))
 
     def _add_past_admissions(self, run_name: str, version: _Version, listing: SplitListing) -> SplitHistory:
-        """The result has the keys of the parts of `listing`."""
-        history = version.history.follow_parts(listing.parts)
-        lost = version.lost_summary
-        if history.has_moved_parts or (lost and lost.has_moved_part(listing, self._salt)):
-            return replace(history, has_moved_parts=True)
-        if lost:
-            keys = lost.find_admitted_keys(listing, self._salt)
+        """The result has the keys that its images have in `listing`."""
+        history = version.history.follow_moved_images(listing)
+        if version.lost_summary:
+            keys = version.lost_summary.find_admitted_keys(listing, self._salt)
         elif former := self._read_former_split(run_name):
             keys = former.find_admitted_keys(self._source, listing)
         else:
@@ -534,7 +532,7 @@ def _build_origin(stored: _RunFile, previous_names: list[str]) -> RunOrigin:
 
 
 def _has_only_grown(history: SplitHistory, listing: SplitListing) -> bool:
-    return history.follow_parts(listing.parts).has_only_grown(listing.training)
+    return history.follow_moved_images(listing).has_only_grown(listing.training)
 
 
 def _hash_summary(summary: bytes) -> bytes:

@@ -48,8 +48,6 @@ class SplitSummary(SummaryHeader, frozen=True):
     """Whether an earlier run has trained on a sample that this run's history lacks."""
     all_runs_buckets: bytes | None = None
     """`buckets` without the keys that such a run may have trained on. None if there are none."""
-    last_part_probes: tuple[tuple[bytes, bytes], ...] = ()
-    """`_hash_part_probes` of the last `ConcatDataset` part that has input probes."""
 
     @classmethod
     def from_history(
@@ -80,7 +78,6 @@ class SplitSummary(SummaryHeader, frozen=True):
             _hash_training_keys(listing) if history.has_only_grown(training) and not omitted_keys else b"",
             _hash_buckets(admitted_keys, salt, count),
             _hash_buckets(admitted_keys, _derive_input_salt(listing.validation_reader, keys), large_count),
-            last_part_probes=next(filter(None, reversed(_hash_part_probes(listing, salt))), ()),
         )
 
     def restrict_to_all_runs(self) -> Self:
@@ -94,12 +91,6 @@ class SplitSummary(SummaryHeader, frozen=True):
         """Return whether `listing` has exactly the samples that may have been trained on."""
         return self.training_digest == _hash_training_keys(listing)
 
-    def has_moved_part(self, listing: SplitListing, salt: bytes) -> bool:
-        """Return whether `last_part_probes` are at another offset, so that equal keys name other samples."""
-        probes = {probe for part_probes in _hash_part_probes(listing, salt) for probe in part_probes}
-        is_present = not dict(probes).keys().isdisjoint(dict(self.last_part_probes))
-        return is_present and probes.isdisjoint(self.last_part_probes)
-
     def find_admitted_keys(self, listing: SplitListing, salt: bytes) -> Array:
         keys = listing.validation.keys[~listing.is_overlapping]
         input_salt = _derive_input_salt(listing.validation_reader, listing.validation.keys)
@@ -109,18 +100,6 @@ class SplitSummary(SummaryHeader, frozen=True):
                 current = _hash_buckets(keys, bucket_salt, count)
                 is_admitted |= (np.frombuffer(digests, "<u4") == np.frombuffer(current, "<u4"))[keys % count]
         return keys[is_admitted]
-
-
-def _hash_part_probes(listing: SplitListing, salt: bytes) -> list[tuple[tuple[bytes, bytes], ...]]:
-    """Return, for each part, the digests of its input probes without and with its offset."""
-
-    def hash_probe(probe: bytes) -> bytes:
-        return hashlib.sha256(salt + b"part probe" + probe).digest()[:_DIGEST_BYTES]
-
-    return [
-        tuple((hash_probe(probe), hash_probe(probe + part.offset.to_bytes(8))) for probe in part.input_probes)
-        for part in listing.parts.records
-    ]
 
 
 def _hash_training_keys(listing: SplitListing) -> bytes:

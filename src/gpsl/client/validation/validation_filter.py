@@ -11,10 +11,9 @@ from gpsl.client.datasets.sample_keys import (
     find_base,
     is_held_out,
     list_group_keys,
-    list_ids_and_parts,
+    list_sample_ids,
 )
 from gpsl.client.datasets.sample_loader import SampleLoader
-from gpsl.client.validation.moved_parts import probe_keyed_parts
 from gpsl.client.validation.split_history import SplitHistory
 from gpsl.client.validation.split_listing import BASE_KINDS, ID_KINDS
 from gpsl.client.validation.split_store import SplitStore
@@ -130,11 +129,8 @@ class ValidationFilter:
         is_current, dataset = history is None, self._loader.dataset
         with convert_task_errors("comparing the validation and training datasets"):
             history = history or self._store.build_current_history(dataset, self._context)
-            ids = None
-            if history.kind in ID_KINDS:
-                ids, parts = list_ids_and_parts(self._source, dataset, history.kind == "base_ids")
-                if not is_current:
-                    history = history.follow_parts(probe_keyed_parts(self._source, parts))
+            has_ids = history.kind in ID_KINDS
+            ids = list_sample_ids(self._source, dataset, history.kind == "base_ids") if has_ids else None
             has_other_groups = ids and not (
                 history.has_listed_groups(ids.keys, list_group_keys(dataset))
                 and hash_current_patients(self._source.labels_files).issubset(history.patient_digests)

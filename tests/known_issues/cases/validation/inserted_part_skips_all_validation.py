@@ -1,11 +1,11 @@
-"""An inserted `ConcatDataset` part makes the evaluation skip most samples, although all ids are distinct.
+"""An inserted `ConcatDataset` part makes the evaluation skip every sample, although all ids are distinct.
 
 Promises: V2 and V4. The new part is first, or last with `--control`.
 
-Expected: all validation samples are validated. Observed: only the untrained ones of the former parts are.
+Expected: the untrained validation samples are validated. Observed: the client is listed as missing.
 
-Cause: the insertion redraws the split of the later parts. Trained samples thus leave the training data, after
-which no new validation sample is admitted.
+Cause: `list_sample_ids` adds the part's index to the history's keys. After an insertion, all earlier training
+samples count as removed, and all validation samples as new. The insertion also redraws the split.
 """
 
 import contextlib
