@@ -7,14 +7,20 @@ patients' 15 images if the Task had two labels files, stored its validation side
 
 **Cause.** An evaluation compared only the validation dataset's groups with the last listing. The recheck of an upload compared only labels and files.
 
-**Fix.** A `LabelsFile` has a digest of its loaded paths with their present patients. The split history stores the digests of the training files, and an
-evaluation lists both datasets again if one is new. An upload stores those of both datasets' files, and is withdrawn if one is new.
-After a correction, validation first repeats `load_dataset` once. The open epochs keep their datasets.
+**Fix.** A `LabelsFile` tracks the present patient of each loaded path, and the split history stores a digest of them. If the digest is new, an evaluation
+applies the corrections to the datasets in memory, and skips the validation rows whose patient has a trained sample (client/validation/corrected_patients.py).
+An upload stores a hash of the path and the patient of each row of a validation patient, in the files of both datasets. A new hash withdraws it.
 
-**Test.** The first three tests of tests/client/test_patient_changes.py.
+**Failed attempt.** The first fix repeated `load_dataset` after any new digest. An independent test found three regressions and a gap:
+an invalid file then stalled training (`evaluation_with_invalid_labels_file_stalls_training`), the call redrew a stored `random_split`
+(`evaluation_redraws_stored_random_split`), an added row and a restart withdrew the upload (`added_training_row_withdraws_stored_validation`), and a
+training file that first loaded after the validation dataset was never compared (`restart_with_invalid_labels_file_hides_corrected_patients`).
 
-**Cost.** One hash of the paths and patients for each listing. After a correction: one validation upload, and a `load_dataset` call for each evaluation
-until the next inventory. An added or removed row has that cost only once the client has loaded the file again, as after a restart.
-If the file is invalid at that call, training waits for a valid one, as after a restart.
+**Test.** tests/client/test_patient_changes.py.
+
+**Cost.** One hash of the paths and patients for each listing and upload, and 9 stored bytes for each image of a validation patient. The last training dataset
+with a labels file stays in memory. After a change of the file, each evaluation lists the ids and groups of the training dataset until the next inventory.
+A correction, or a loaded new row, that gives a validation patient another image costs one validation upload. None of this is measured.
 
 **Open.** A correction of only a training sample's DICOM header, or of a Task's own groups, applies from the next inventory. No file version shows it.
+So does a correction for an `ImageDataset` whose `sample_ids` the Task has rewritten, unless the dataset is loaded again before.

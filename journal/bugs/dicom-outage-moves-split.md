@@ -7,7 +7,8 @@ Cases `restart_in_dicom_outage_drops_healthy_samples` and `start_in_dicom_outage
 **Cause.** A file that the process has never read has no patient, so `split_dataset` hashes its path. The dataset then lacked committed samples.
 Those were too few for a burst, so nothing discarded it.
 
-**Fix.** An epoch remembers the files that no load has been able to open. Before the client reports a missing row outside a burst, it tries their headers.
+**Fix.** An epoch remembers the files whose header no load has obtained. That includes an empty or truncated file, which the first fix missed
+(`restart_with_empty_dicom_files_drops_healthy_samples`). Before the client reports a missing row outside a burst, it tries their headers.
 If one names a patient, it discards the dataset, and the request is repeated. The set only shrinks during a run, so a deleted file causes no load.
 
 **Test.** `test_restart_without_some_dicom_files_loads_again_only_when_they_are_restored` in tests/client/test_patient_changes.py.

@@ -77,6 +77,9 @@ class Clinic:
     def write_patients(self, changes):
         replace_patients(self.directory / "labels.csv", self.patients | changes)
 
+    def write_invalid_file(self):
+        self.write_patients({self.training_paths[1]: "P0,not a label"})
+
     def count_validated_rows(self):
         context = wire.SplitContext(5, self.worker.split_summary)
         request = wire.ValidationRequest(1, 0, WEIGHTS, 0, 100, split_context=context)
@@ -119,6 +122,45 @@ def test_added_or_removed_training_row_causes_no_load_and_no_upload(tmp_path):
     assert clinic.worker._engine.load_count == load_count
 
 
+@pytest.mark.parametrize("split_kind", ["two files", "stored split"])
+def test_corrected_patient_causes_no_load_dataset_call(tmp_path, split_kind):
+    clinic = Clinic(tmp_path, split_kind)
+    load_count, row_count = clinic.worker._engine.load_count, len(clinic.validation_paths)
+    clinic.write_patients({clinic.training_paths[0]: clinic.validation_patient})
+    assert clinic.count_validated_rows() == row_count - 3
+    clinic.write_invalid_file()
+    assert clinic.count_validated_rows() == row_count - 3
+    assert clinic.worker._engine.load_count == load_count
+
+
+def test_stored_split_skips_a_validation_image_only_for_a_trained_patient(tmp_path):
+    clinic = Clinic(tmp_path, "stored split")
+    for patient, skipped_count in ("P100", 0), (clinic.patients[clinic.training_paths[0]], 1):
+        clinic.write_patients({clinic.validation_paths[0]: patient})
+        assert clinic.count_validated_rows() == len(clinic.validation_paths) - skipped_count
+
+
+def test_restart_after_an_added_training_row_keeps_the_upload(tmp_path):
+    clinic = Clinic(tmp_path, "two files")
+    allocation = upload_validation_rows(clinic.worker, 100)
+    del clinic.patients[clinic.training_paths[0]]
+    clinic.write_patients({write_images(tmp_path, "added", 1, seed=1)[0][0]: "P100"})
+    clinic.restart_worker()
+    assert list_changed_ranges(clinic.worker, allocation) == []
+    assert clinic.count_validated_rows() == len(clinic.validation_paths)
+
+
+def test_correction_withdraws_the_upload_after_a_restart_with_an_invalid_file(tmp_path):
+    clinic = Clinic(tmp_path, "two files")
+    allocation = upload_validation_rows(clinic.worker, 100)
+    clinic.write_invalid_file()
+    clinic.restart_worker()
+    assert list_changed_ranges(clinic.worker, allocation) == []
+    clinic.write_patients({clinic.training_paths[0]: clinic.validation_patient})
+    open_epoch(clinic.worker, 0)
+    assert list_changed_ranges(clinic.worker, allocation) == [(0, 5)]
+
+
 def start_splitting_worker(directory):
     worker = start_worker(
         directory,
@@ -129,7 +171,10 @@ def start_splitting_worker(directory):
     return worker
 
 
-def test_restart_without_some_dicom_files_loads_again_only_when_they_are_restored(tmp_path, monkeypatch):
+@pytest.mark.parametrize("has_empty_files", [False, True])
+def test_restart_without_some_dicom_files_loads_again_only_when_they_are_restored(
+    tmp_path, monkeypatch, has_empty_files
+):
     paths = [f"{index:03d}.dcm" for index in range(90)]
     for index, path in enumerate(paths):
         write_dicom(tmp_path / path, f"P{index // 3}")
@@ -139,6 +184,8 @@ def test_restart_without_some_dicom_files_loads_again_only_when_they_are_restore
     monkeypatch.setattr(dicom_patients, "_cache", {})
     for path in paths:
         (tmp_path / path).rename(tmp_path / f"{path}.moved")
+        if has_empty_files:
+            (tmp_path / path).touch()
     moved_rows = sorted(committed_rows - set(load_split(tmp_path)[0].indices))
     restored_path, deleted_path = (paths[row] for row in moved_rows[:2])
     for path in set(paths) - {restored_path, deleted_path}:

@@ -22,6 +22,8 @@ _OTHER_SIGNATURES = b"\x89PNG", b"\xff\xd8"
 
 _cache: dict[str, tuple[tuple[int, int], str | None]] = {}
 """For each path, the file's size and modification time, and its patient."""
+_incomplete_paths: set[str] = set()
+"""The files whose cached version ends within the header, as an empty one does during a restore."""
 _UNAVAILABLE_PATHS: contextvars.ContextVar[set[str] | None] = contextvars.ContextVar(
     "unavailable_dicom_paths", default=None
 )
@@ -42,7 +44,7 @@ def track_header_reads(report_progress: Callable[[], None]) -> Iterator[None]:
 
 @contextlib.contextmanager
 def track_unavailable_paths() -> Iterator[set[str]]:
-    """Yield the files that the block tries to read, and that this process has never been able to open."""
+    """Yield the files that the block tries to read, and whose header this process has not obtained."""
     paths: set[str] = set()
     token = _UNAVAILABLE_PATHS.set(paths)
     try:
@@ -73,7 +75,9 @@ def read_dicom_patients(directory: Path, paths: Sequence[str]) -> Groups:
             for path, patient in zip(paths, patients, strict=True)
             if patient is None and not path.lower().endswith(_OTHER_SUFFIXES)
         )
-        unavailable_paths.update(path for path in full_paths if path not in _cache)
+        unavailable_paths.update(
+            path for path in full_paths if path not in _cache or path in _incomplete_paths
+        )
     return patients
 
 
@@ -98,14 +102,21 @@ def _parse_file(path: str) -> str | None:
     from pydicom.filereader import read_partial
 
     with open(path, "rb") as file:
+        _incomplete_paths.discard(path)
         header = b""
         for byte_count in HEADER_BYTE_COUNTS:
             header += file.read(byte_count - len(header))
             if header.startswith(_OTHER_SIGNATURES) and header[128:132] != b"DICM":
-                break
+                return None
             with contextlib.suppress(Exception):  # pydicom raises many types for a truncated or corrupt file.
                 stream = io.BytesIO(header)
                 dataset = read_partial(stream, lambda tag, *_: tag > _PATIENT_ID_TAG, force=True)
-                if stream.tell() < len(header) - 16 or len(header) < byte_count:  # Not truncated
-                    return normalize_group(dataset.get("PatientID"))
+                patient = normalize_group(dataset.get("PatientID"))
+                if stream.tell() < len(header) - 16 or (
+                    patient and len(header) < byte_count
+                ):  # Not truncated
+                    return patient
+            if len(header) < byte_count:
+                break
+    _incomplete_paths.add(path)
     return None

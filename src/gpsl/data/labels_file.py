@@ -4,7 +4,7 @@ Rules:
 - Every load gets the present file, so it agrees with whatever else the Task reads.
 - Only the Task knows how it maps or filters labels. So a corrected or restored row only increases
   `correction_count`, and the client then repeats the Task's load.
-- A corrected patient changes no dataset. It only changes `hash_current_patients`.
+- A corrected patient changes no dataset. It only changes `hash_current_patients` and `get_current_patients`.
 - A row is removed only if a complete file lacks it. Its image is then unreadable in every dataset.
 - A missing or invalid file changes nothing. Neither does one that this process has written, because a Task
   may write several tables to one path.
@@ -28,6 +28,7 @@ from numpy.typing import NDArray
 
 from gpsl.data.file_writes import MIN_OPEN_FILE_AGE_S, FileVersion, get_write_monitor, read_version
 from gpsl.data.labels import LabelTable
+from gpsl.data.patients import remove_placeholders
 from gpsl.errors import ConfigurationError
 from gpsl.model.task_modules import TASK_MODULES
 
@@ -136,6 +137,23 @@ class LabelsFile:
     def get_current_patients_digest(self) -> bytes:
         digest = self._corrected_patients_digest
         return self.loaded_patients_digest if digest is None else digest
+
+    def get_current_patients(self) -> dict[str, str]:
+        """Return the last known patient of each path of the first table that has one."""
+        patients = zip(self._table.paths, remove_placeholders(self._current_patients), strict=True)
+        return {path: patient for path, patient in patients if patient}
+
+    def get_corrected_patients(self) -> dict[str, str]:
+        """Return the entries of `get_current_patients` that differ from the first table."""
+        self.update_table()
+        if self._corrected_patients_digest is None:
+            return {}
+        loaded = dict(zip(self._table.paths, self._table.patients or [], strict=False))
+        return {
+            path: patient
+            for path, patient in self.get_current_patients().items()
+            if patient != loaded.get(path)
+        }
 
     def copy_table(self) -> LabelTable:
         """Return the first table. The Task may modify the result."""

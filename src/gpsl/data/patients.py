@@ -82,14 +82,14 @@ class ImagePatients:
     @functools.cached_property
     def patient_by_path(self) -> dict[str, str | None]:
         """Return an empty dictionary if there is no patient column, and no DICOM file names a patient."""
-        cells = _remove_placeholders(self._cells or [None] * len(self._paths))
+        cells = remove_placeholders(self._cells or [None] * len(self._paths))
         patient_by_path = dict(zip(self._paths, cells, strict=True))
         paths = [path for path, patient in patient_by_path.items() if patient is None]
         if any(dicom_values := read_dicom_patients(self._directory, paths)):
             # A placeholder is recognized by its share of all rows.
             other_paths = [path for path, patient in patient_by_path.items() if patient is not None]
             other_values = read_dicom_patients(self._directory, other_paths)
-            dicom_patients = _remove_placeholders([*dicom_values, *other_values])[: len(paths)]
+            dicom_patients = remove_placeholders([*dicom_values, *other_values])[: len(paths)]
             patient_by_path.update(zip(paths, dicom_patients, strict=True))
             if count := dicom_patients.count(None):
                 logger.warning(
@@ -116,7 +116,7 @@ class ImagePatients:
         ):
             message = _describe_unknown(self._name_cell(min(lines)), len(lines), len(cells))
             raise ConfigurationError(f"{message}; write each image's patient")
-        if lines := self._list_lines([patient is None for patient in _remove_placeholders(cells)]):
+        if lines := self._list_lines([patient is None for patient in remove_placeholders(cells)]):
             logger.warning("%s", _describe_unknown(self._name_cell(min(lines)), len(lines), len(cells)))
 
     def _list_lines(self, mask: list[bool]) -> list[int]:
@@ -184,7 +184,7 @@ def _remove_majority(patients: Groups) -> Groups:
     return list(patients)
 
 
-def _remove_placeholders(patients: Groups) -> Groups:
+def remove_placeholders(patients: Groups) -> Groups:
     """A placeholder's share of the file changes as the data grows, so its text decides wherever it can."""
     counts = collections.Counter(filter(None, patients))
     placeholders = {value for value in counts if _PLACEHOLDER.fullmatch(_remove_punctuation(value))}

@@ -43,6 +43,8 @@ class DatasetSource:
     scopes: LoadScopes = dataclasses.field(default_factory=LoadScopes)
     labels_files: list[LabelsFile] = dataclasses.field(default_factory=list)
     """Those that the last `load_dataset` call has opened."""
+    last_labeled_load: tuple[Dataset[Any], list[LabelsFile]] | None = None
+    """The result and the `labels_files` of the last successful `load_dataset` call that has opened any."""
     snapshots: TaskSnapshots = dataclasses.field(default_factory=TaskSnapshots)
     last_snapshot: TaskSnapshot | None = None
     """The Task's variables after the last `load_dataset` call, if that has opened a labels file."""
@@ -85,6 +87,7 @@ class DatasetSource:
             previous.is_split_random,
             previous._is_validation_random,
         )
+        self.last_labeled_load = self.last_labeled_load or previous.last_labeled_load
         self.snapshots = previous.snapshots  # Both instances have the same module variables.
         self.engine.modified_dataset_types |= previous.engine.modified_dataset_types
         self._last_epoch = previous._last_epoch if previous.is_last_loaded(previous._last_epoch) else None
@@ -160,6 +163,8 @@ class DatasetSource:
         ):
             dataset = task.load_dataset(dataclasses.replace(self.context, epoch=epoch))
         self._last_epoch = epoch
+        if self.labels_files:
+            self.last_labeled_load = dataset, self.labels_files
         self.last_snapshot = self.snapshots.create_snapshot(task, max_depth) if self.labels_files else None
         if has_changed_attribute():
             self.engine.loaded_clients.clear()

@@ -132,9 +132,17 @@ class SplitHistory(msgspec.Struct, frozen=True):
 
     def find_admitted(self, keys: Array, step: float) -> Array:
         """Return the mask of the `keys` that the first `step` steps have not trained on."""
-        # After a restore of the replicas, a later generation may have a lower step.
-        generation = max((index for index, first in enumerate(self.steps) if first < step), default=-1)
-        return np.isin(keys, self._admitted["key"][self._admitted["generation"] >= generation])
+        return np.isin(
+            keys, self._admitted["key"][self._admitted["generation"] >= self._find_generation(step)]
+        )
+
+    def find_trained(self, keys: Array, step: float) -> Array:
+        """Return the mask of the `keys` that the first `step` steps have had as training samples."""
+        return np.isin(keys, self._trained["key"][self._trained["generation"] <= self._find_generation(step)])
+
+    def _find_generation(self, step: float) -> int:
+        """After a restore of the replicas, a later generation may have a lower step."""
+        return max((index for index, first in enumerate(self.steps) if first < step), default=-1)
 
     def find_unlisted_admissions(self, used_keys: Array) -> Array:
         """Return the admitted ones of `used_keys` that no generation has as a training key."""

@@ -2,7 +2,7 @@
 
 Rules:
 - An upload is unchanged while its dataset has the same length, and each chunk the same checksum. An upload
-  without checksums counts as changed. So does one with other patients in a labels file of either dataset.
+  without checksums counts as changed. So does one whose patients have gained an image in a labels file.
 - A recheck continues at the chunk at which the previous one has stopped, also in another process.
 """
 
@@ -45,8 +45,8 @@ class _UploadedChunk(NamedTuple):
 class _Upload(NamedTuple):
     total_rows: int
     chunks: list[_UploadedChunk]
-    patient_digests: frozenset[bytes] = frozenset()
-    """`hash_current_patients` before the upload's rows were selected."""
+    patient_assignments: frozenset[int] = frozenset()
+    """`hash_patient_assignments` before the upload's rows were selected."""
 
 
 class UploadChecksums:
@@ -86,21 +86,23 @@ class UploadChecksums:
         return loaded
 
     def finish_reply(
-        self, request: ValidationRequest, total_rows: int, patient_digests: frozenset[bytes]
+        self, request: ValidationRequest, total_rows: int, patient_assignments: frozenset[int]
     ) -> None:
         upload_id = request.evaluation_id
         if request.first_row + request.max_rows >= total_rows and upload_id in self._open_chunks:
-            self._uploads[upload_id] = _Upload(total_rows, self._open_chunks.pop(upload_id), patient_digests)
+            self._uploads[upload_id] = _Upload(
+                total_rows, self._open_chunks.pop(upload_id), patient_assignments
+            )
             for old_id in list(self._uploads)[:-KEPT_UPLOAD_COUNT]:
                 del self._uploads[old_id]
                 self._next_chunks.pop(old_id, None)
             with contextlib.suppress(OSError):  # The next process then uploads the rows again.
                 self._file.write_value(self._uploads)
 
-    def has_other_patients(self, upload_id: int, patient_digests: frozenset[bytes]) -> bool:
-        """A file that has failed to load has no digest, which is no change."""
+    def has_other_patients(self, upload_id: int, patient_assignments: frozenset[int]) -> bool:
+        """A removed row, or a file that has failed to load, has no assignment, which is no change."""
         upload = self._uploads.get(upload_id)
-        return upload is not None and not patient_digests <= upload.patient_digests
+        return upload is not None and not patient_assignments <= upload.patient_assignments
 
     def compare_chunks(
         self, upload_id: int, loader: SampleLoader | None, load_rows: LoadRows

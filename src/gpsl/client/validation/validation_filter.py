@@ -14,10 +14,10 @@ from gpsl.client.datasets.sample_keys import (
     list_sample_ids,
 )
 from gpsl.client.datasets.sample_loader import SampleLoader
+from gpsl.client.validation.corrected_patients import find_rows_of_trained_patients
 from gpsl.client.validation.split_history import SplitHistory
 from gpsl.client.validation.split_listing import BASE_KINDS, ID_KINDS
 from gpsl.client.validation.split_store import SplitStore
-from gpsl.data.labels_file import hash_current_patients
 from gpsl.data.pixel_digests import ImageSize, PixelCollector
 from gpsl.ledger.position_ranks import build_rank_mask
 from gpsl.model.loading import convert_task_errors
@@ -46,6 +46,7 @@ class ValidationFilter:
         self._call_count = source.call_count
         self._history: SplitHistory | None = None
         self._id_keys: Array | None = None
+        self._trained_patient_rows: Array = np.zeros(0, np.int64)
         is_declared = is_held_out(loader.dataset)
         if not is_declared or find_base(loader.dataset)[0] is not loader.dataset:
             history = store.find_history(context)
@@ -93,6 +94,7 @@ class ValidationFilter:
         if not (self._is_history_current or self._history.has_listed(keys[is_readable & ~is_admitted])):
             self._set_history(None)
             return self.partition_rows(rows)
+        is_admitted &= ~np.isin(rows, self._trained_patient_rows)
         self._loader.find_unreadable_rows(rows[~is_readable])  # It logs them, and raises in an outage.
         return rows[is_admitted], rows[is_readable & ~is_admitted]
 
@@ -131,10 +133,11 @@ class ValidationFilter:
             history = history or self._store.build_current_history(dataset, self._context)
             has_ids = history.kind in ID_KINDS
             ids = list_sample_ids(self._source, dataset, history.kind == "base_ids") if has_ids else None
-            has_other_groups = ids and not (
-                history.has_listed_groups(ids.keys, list_group_keys(dataset))
-                and hash_current_patients(self._source.labels_files).issubset(history.patient_digests)
-            )
+            has_other_groups = ids and not history.has_listed_groups(ids.keys, list_group_keys(dataset))
+            if ids:
+                self._trained_patient_rows = find_rows_of_trained_patients(
+                    self._source, history, dataset, self.step
+                )
         if has_other_groups and not (is_current or self._is_history_current):
             return self._set_history(None)
         self._history = None if history.kind == "declaration" else history

@@ -15,6 +15,7 @@ from gpsl.client.datasets.sample_loader import SampleLoader
 from gpsl.client.datasets.sample_search import compute_fingerprints, compute_signature, has_other_samples
 from gpsl.client.passes.byte_parts import join_parts
 from gpsl.client.passes.inputs import check_finite
+from gpsl.client.validation.corrected_patients import hash_patient_assignments
 from gpsl.client.validation.result_keys import ResultKeys
 from gpsl.client.validation.split_store import SplitStore
 from gpsl.client.validation.upload_checksums import LoadedRows, UploadChecksums
@@ -24,7 +25,6 @@ from gpsl.data.labels_file import (
     allow_label_updates,
     count_corrections,
     hash_current_patients,
-    hash_loaded_patients,
     track_labels_files,
 )
 from gpsl.data.pixel_digests import PixelCollector
@@ -53,10 +53,10 @@ class ValidationPass:
         self._labels_files: list[LabelsFile] = []
         self._correction_count = 0
         """`count_corrections(_labels_files)` when the dataset was loaded."""
-        self._patient_files: list[LabelsFile] = []
-        """The labels files of both datasets at that time. A training image's patient can exclude rows."""
-        self._patient_digests: frozenset[bytes] = frozenset()
-        """`hash_current_patients(_patient_files)` at that time."""
+        self._cached_assignments: tuple[frozenset[bytes], frozenset[int]] | None = None
+        """A result of `hash_current_patients`, and that of `hash_patient_assignments` at the same time."""
+        self._upload_assignments: frozenset[int] = frozenset()
+        """Those at the first request of the last upload."""
 
     def check_dataset(self) -> None:
         """Raise if it does not load. A loaded one is kept, so a repeated offer repeats no slow load."""
@@ -69,14 +69,13 @@ class ValidationPass:
     def run_validation(self, request: wire.ValidationRequest) -> Generator[None, None, wire.ValidationReply]:
         if request.first_row == 0:
             allow_label_updates()
-            files = self._source.labels_files
-            if hash_current_patients(files) != hash_loaded_patients(files):
-                self._source.invalidate_task_datasets()  # `load_dataset` may store the validation side.
             self._splits.apply_ledger_rules(request.split_context)
             self.__dict__.pop("_validation_loader", None)
             self._filter = None
         self._checksums.begin_reply(request)
         loader = self._validation_loader
+        if loader and request.first_row == 0 and request.split_context.epoch is None:
+            self._upload_assignments = self._hash_assignments(loader)
         total_rows = loader.row_count if loader else 0
         rows = np.arange(request.first_row, min(request.first_row + request.max_rows, total_rows))
         activation_parts, label_parts, key_parts = [], [], []
@@ -114,7 +113,7 @@ class ValidationPass:
                     describe_row(loader.dataset, min(skipped_rows)),
                     skip_reason,
                 )
-        self._checksums.finish_reply(request, total_rows, self._patient_digests)
+        self._checksums.finish_reply(request, total_rows, self._upload_assignments)
         return wire.ValidationReply(
             request.evaluation_id,
             request.first_row,
@@ -133,7 +132,7 @@ class ValidationPass:
         loader = self._validation_loader
         if loader and (
             count_corrections(self._labels_files) != self._correction_count
-            or self._checksums.has_other_patients(upload_id, hash_current_patients(self._patient_files))
+            or self._checksums.has_other_patients(upload_id, self._hash_assignments(loader))
         ):
             yield False  # The next upload loads the dataset again.
             return
@@ -163,13 +162,21 @@ class ValidationPass:
                 files.append(file)
         files = files or self._source.labels_files  # A wrapper may hide those of a stored split.
         self._labels_files, self._correction_count = files, sum(file.correction_count for file in files)
-        self._patient_files = [*files, *self._source.labels_files]
-        self._patient_digests = hash_current_patients(self._patient_files)
+        self._cached_assignments = None
         self._fingerprints, self._ids = compute_signature(loader).fingerprints, self._list_ids(loader)
         if self._salt is not None:
             self._keys = ResultKeys(self._source, dataset, self._salt)
         self._load_count = self._engine.load_count
         return loader
+
+    def _hash_assignments(self, loader: SampleLoader) -> frozenset[int]:
+        """Include the training files, which may first load after the validation dataset."""
+        _, training_files = self._source.last_labeled_load or ((), [])
+        digests = hash_current_patients(files := [*self._labels_files, *training_files])
+        if not self._cached_assignments or self._cached_assignments[0] != digests:
+            with convert_task_errors("comparing the validation and training datasets"):
+                self._cached_assignments = digests, hash_patient_assignments(loader.dataset, files)
+        return self._cached_assignments[1]
 
     def _check_order(self, loader: SampleLoader) -> None:
         """Raise if a `load_dataset` call during the evaluation has put other samples into its rows."""
