@@ -366,6 +366,8 @@ at 3219e548, dropped no sample and passed their audits. Each three had equal bat
 | A power loss drops `sample-orders` while data without ids changes | fixed | It caused a refusal. tests/client/test_record_files.py; journal/bugs/power-loss-drops-order-record.md |
 | evaluation_ignores_corrected_training_patient | fixed | tests/client/test_patient_changes.py; journal/bugs/corrected-training-patient-is-ignored.md |
 | stored_validation_ignores_corrected_patients | fixed | The same test and journal file |
+| evaluation_with_invalid_labels_file_stalls_training, evaluation_redraws_stored_random_split, added_training_row_withdraws_stored_validation, restart_with_invalid_labels_file_hides_corrected_patients | fixed | tests/client/test_patient_changes.py; journal/bugs/corrected-training-patient-is-ignored.md |
+| restart_with_empty_dicom_files_drops_healthy_samples | fixed | tests/client/test_patient_changes.py; journal/bugs/dicom-outage-moves-split.md |
 | A corrected DICOM header or Task's group of a trained sample | open | It can be missed until the next inventory; tests/known_issues/test_patient_limits.py |
 | restart_in_dicom_outage_drops_healthy_samples | fixed | tests/client/test_patient_changes.py; journal/bugs/dicom-outage-moves-split.md |
 | start_in_dicom_outage_trains_validation_patients | open | No fix was tried. The same journal file; tests/known_issues/test_patient_limits.py |
