@@ -379,3 +379,8 @@ at 3219e548, dropped no sample and passed their audits. Each three had equal bat
 | `split_model` twice on one model with a non-persistent buffer | open | bugs/second-split-of-one-model-is-refused; xfail in the same file |
 | A damaged `accepted-losses` is never removed | ruled out | It may be the only record of its loss, and only causes a warning. `test_damaged_file_of_losses_is_kept_until_the_next_override` |
 | Signed JPEG-LS and HTJ2K frames with a wrong HighBit | open | bugs/signed-jpeg-with-wrong-high-bit; xfails in tests/data/test_dicom.py |
+| unpaced_uploads_depose_leader | open | No fix was tried. bugs/unpaced-uploads-depose-leader |
+| lookup_reports_lost_records_after_failed_trial | fixed | bugs/lookup-reports-lost-records-after-failed-trial |
+| The lookup calls a superseded upload of a used sample unused | fixed | bugs/lookup-reports-superseded-upload-as-unused |
+| Two upgrade steps did not suit a paused run | the changelog is corrected; a patient column that is added during a run stays open | bugs/upgrade-steps-break-paused-run |
+| The case `unscaled_input_column` fails on an Intel host | ruled out | decisions/accuracy-case-noise |

@@ -72,7 +72,8 @@ def _pair_equal_samples(first: SampleResults, second: SampleResults) -> tuple[Pa
     if not len(pairs.clients):
         raise GpslError(
             "the two evaluations have no validation sample in common. If the Tasks transform their inputs "
-            "differently, both datasets need the same sample ids"
+            "differently, both datasets need the same sample ids. If the clients have renewed their keys in "
+            "between, `gpsl evaluate` both exports"
         )
     if (is_equal := find_equal_labels(first, second, pairs)) is None:
         return pairs, None
