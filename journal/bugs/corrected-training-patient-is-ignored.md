@@ -23,4 +23,3 @@ with a labels file stays in memory. After a change of the file, each evaluation 
 A correction, or a loaded new row, that gives a validation patient another image costs one validation upload. None of this is measured.
 
 **Open.** A correction of only a training sample's DICOM header, or of a Task's own groups, applies from the next inventory. No file version shows it.
-So does a correction for an `ImageDataset` whose `sample_ids` the Task has rewritten, unless the dataset is loaded again before.

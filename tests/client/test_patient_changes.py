@@ -140,6 +140,23 @@ def test_stored_split_skips_a_validation_image_only_for_a_trained_patient(tmp_pa
         assert clinic.count_validated_rows() == len(clinic.validation_paths) - skipped_count
 
 
+def test_corrected_patient_applies_to_a_dataset_with_rewritten_paths(tmp_path):
+    def load_with_absolute_paths(file_name):
+        dataset = load_images(tmp_path, file_name)
+        dataset.sample_ids = [str(tmp_path / path) for path in dataset.sample_ids]
+        return dataset
+
+    clinic = Clinic(tmp_path, "two files")
+    clinic.worker = start_worker(
+        tmp_path,
+        load_dataset=lambda _: load_with_absolute_paths("labels.csv"),
+        load_validation_dataset=lambda _: load_with_absolute_paths("validation.csv"),
+    )
+    open_epoch(clinic.worker, 0)
+    clinic.write_patients({clinic.training_paths[0]: clinic.validation_patient})
+    assert clinic.count_validated_rows() == len(clinic.validation_paths) - 3
+
+
 def test_restart_after_an_added_training_row_keeps_the_upload(tmp_path):
     clinic = Clinic(tmp_path, "two files")
     allocation = upload_validation_rows(clinic.worker, 100)

@@ -63,4 +63,7 @@ def _read_corrected_patients(dataset: Any) -> Groups | None:
     file = dataset.get_labels_file() if hasattr(type(dataset), "get_labels_file") else None
     if not file or len(dataset.sample_ids) != len(dataset):
         return None
-    return list(map(file.get_corrected_patients().get, dataset.sample_ids))
+    paths, table_paths = dataset.sample_ids, file.copy_table().paths
+    if len(paths) == len(table_paths) and set(paths).isdisjoint(table_paths):
+        paths = table_paths  # The Task has rewritten the paths. `sample_groups` has this order too.
+    return list(map(file.get_corrected_patients().get, paths))
