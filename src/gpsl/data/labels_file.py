@@ -167,9 +167,13 @@ class LabelsFile:
     def has_new_version(self) -> bool:
         return self._is_replaced(self._first_version)
 
-    def is_missing_or_invalid(self) -> bool:
+    def is_missing(self) -> bool:
+        return read_version(self._path) is None
+
+    def is_invalid(self) -> bool:
+        """Return whether the file is readable, and its content is invalid."""
         self._read_new_version()
-        return read_version(self._path) in (None, self._invalid_version)
+        return self._invalid_version is not None and read_version(self._path) == self._invalid_version
 
     def is_removed(self, path: str) -> bool:
         """The Task may have added leading directories to `path`, or removed some."""
@@ -203,9 +207,8 @@ class LabelsFile:
                     self._invalid_version = None
                     self._set_pending_table(*result)
             except ConfigurationError as error:
-                self._invalid_version = version
                 if not isinstance(error.__cause__, OSError):
-                    self._read_version = version
+                    self._read_version = self._invalid_version = version
                 if str(error) != self._last_error:
                     logger.warning("the epoch keeps its previous labels: %s", error)
                 self._last_error = str(error)

@@ -8,7 +8,7 @@ variable or a file. The client does not search for such changes. Instead:
 - Without ids, they come from the first dataset, because the data may have grown. A repeated call must give
   the same order, and the `UseLog` refuses a row that has moved.
 - If the call has read other labels files than the former one, a `DatasetMatcher` decides instead.
-- If it fails while a labels file is missing or invalid, the epoch keeps its dataset, unless a probe differs.
+- If it fails at an invalid labels file, the epoch keeps a dataset that has only plain `ImageDataset`s.
 """
 
 import contextlib
@@ -27,7 +27,7 @@ from msgspec.structs import replace
 from torch.utils.data import Dataset
 
 from gpsl.client.datasets.content_probes import count_changed_probes, is_other_content, probe_content
-from gpsl.client.datasets.dataset_layers import copy_wrappers, has_row_numbers_as_ids
+from gpsl.client.datasets.dataset_layers import copy_wrappers, has_row_numbers_as_ids, iterate_base_datasets
 from gpsl.client.datasets.dataset_matching import DatasetMatcher
 from gpsl.client.datasets.dataset_parts import DatasetParts, find_dataset_parts
 from gpsl.client.datasets.dataset_source import DatasetSource
@@ -56,9 +56,10 @@ from gpsl.client.state_file import StateFile
 from gpsl.client.validation.split_listing import SplitListing
 from gpsl.client.validation.split_store import SplitStore
 from gpsl.data.dicom_patients import track_unavailable_paths
+from gpsl.data.image_dataset import ImageDataset
 from gpsl.data.labels_file import LabelsFile, allow_label_updates, count_corrections, hash_tables
 from gpsl.data.pixel_digests import ImageSize
-from gpsl.errors import DataError, DatasetLoadError, TaskError
+from gpsl.errors import ConfigurationError, DataError, DatasetLoadError, TaskError
 from gpsl.ledger.commands import Allocation
 from gpsl.model.loading import convert_task_errors
 from gpsl.sampling.draws import Array
@@ -369,9 +370,8 @@ class OpenEpochs:
         if not is_current or self._has_changed(data):
             try:
                 self._repeat_load(data)
-            except DatasetLoadError:
-                is_invalid = any(file.is_missing_or_invalid() for file in data.labels_files)
-                if not (is_invalid and self._try_keep_dataset(data)):
+            except DatasetLoadError as error:
+                if not (_may_keep_dataset(data, error) and self._try_keep_dataset(data)):
                     raise
         data.call_count = self.source.call_count
         return data
@@ -557,6 +557,19 @@ class OpenEpochs:
         if self._use_log is None:
             self._use_log = self.orders.open_use_log(allocation, self._is_synced)
         return self._use_log
+
+
+def _may_keep_dataset(data: EpochData, error: DatasetLoadError) -> bool:
+    """Return whether an invalid labels file explains `error`, and `data` has no dataset class of the Task.
+
+    Such a class may read what the failed load has left incomplete. A missing labels file may be an outage.
+    """
+    return (
+        isinstance(error.__cause__, ConfigurationError)
+        and all(type(base) is ImageDataset for base in iterate_base_datasets(data.loader.dataset))
+        and not any(file.is_missing() for file in data.labels_files)
+        and any(file.is_invalid() for file in data.labels_files)
+    )
 
 
 def _restore_variables(data: EpochData) -> None:
