@@ -195,7 +195,9 @@ at 3219e548, dropped no sample and passed their audits. Each three had equal bat
 | restored_offsets_index_new_file | fixed | `test_offsets_are_not_restored_without_their_file` |
 | snapshot_retains_evicted_cache_entries | fixed | `test_snapshot_does_not_retain_an_evicted_cache_entry`. A cache that a dataset method itself changes is still copied once for each open epoch. |
 | A table that no snapshot restores, such as a file | open | Fixed unless a split is redrawn. Then a shift is detected if the targets follow from `labels.csv`, and costs samples. journal/bugs/table-in-a-file-shifts-rare-targets.md; README; two xfail tests |
-| invalid_labels_file_blocks_withdrawal | fixed | tests/client/test_invalid_labels_file.py; journal/bugs/invalid-labels-file-blocks-withdrawal.md |
+| invalid_labels_file_blocks_withdrawal | fixed | For a plain `ImageDataset`. tests/client/test_invalid_labels_file.py; journal/bugs/invalid-labels-file-blocks-withdrawal.md |
+| failed_load_drops_healthy_samples, part_outage_withdraws_stored_rows | fixed | Regressions of that fix, which is now narrower. The same test file and journal file |
+| A missing CSV, or an invalid one with a Task's dataset class, stops withdrawals | open | Keeping those datasets dropped healthy samples. README; three xfail tests in the same file |
 | A client that cannot load its dataset, as after a restart with an invalid CSV, compares no stored rows | needs a feature | It is an outage, which only the client's log names until a request fails. docs/reference/offline-clients.md; the same journal file |
 | repeated_export_postpones_corrections | fixed | tests/data/test_labels_file.py; journal/bugs/appended-rows-postpone-withdrawal.md |
 | A reused inode makes two renames look like a rewrite in place | inherent | Every second rename reused the inode, and `stat` has no field that distinguishes them. A removal then waits 30 s or 5 minutes, once; docs/reference/image-data.md. The inode's generation, which only some file systems report, was not tried. |
