@@ -1,5 +1,6 @@
 """The split history after the parts of a `ConcatDataset` have grown, or have moved to other indices."""
 
+import random
 import shutil
 from functools import reduce
 from operator import add
@@ -148,6 +149,62 @@ def test_moved_copy_of_a_trained_image_is_skipped_after_a_state_loss(tmp_path):
     assert numbers and copy not in numbers
 
 
+@pytest.mark.parametrize("event", ["none", "initial_weights", "evaluation", "export"])
+def test_moved_images_admit_no_trained_sample_of_another_part(tmp_path, event):
+    clinic = Clinic(tmp_path)
+    parts = [create_part(0), create_part(1), create_image_part(tmp_path / "images", 2)]
+    first_split, split = (split_dataset(ConcatDataset(parts[start:]), 0.3) for start in (1, 0))
+    assert clinic.run_epoch(*first_split) == list_numbers(first_split[1])
+    if event == "initial_weights":
+        clinic.start_run(has_initial_weights=True)
+    elif event == "evaluation":
+        clinic.restart_client()
+    if event == "export":
+        numbers = evaluate_weights(clinic, split, 0)
+    else:
+        numbers = clinic.run_evaluation(*split) if event == "evaluation" else clinic.run_epoch(*split)
+    assert set(list_numbers(first_split[0])).isdisjoint(numbers)
+
+
+@pytest.mark.parametrize("indices", [(1,), (0, 1)])
+def test_copy_that_a_source_run_has_found_is_skipped_after_a_state_loss(tmp_path, indices):
+    clinic = Clinic(tmp_path)
+    parts = [create_image_part(tmp_path / f"images{index}", index) for index in range(3)]
+    split = split_dataset(parts[1] + parts[2], 0.3)
+    original, copy = list_numbers(split[0])[-1], list_numbers(split[1])[0]
+    shutil.copy(*(parts[x // 100].directory / parts[x // 100].sample_ids[x % 100] for x in (original, copy)))
+    assert copy not in clinic.run_epoch(*split)
+    clinic.start_run(has_initial_weights=True)
+    split = split_dataset(ConcatDataset([parts[index] for index in indices]), 0.3)
+    expected = [number for number in list_numbers(split[1]) if number >= 100 and number != copy]
+    assert [number for number in clinic.run_epoch(*split) if number >= 100] == expected
+    clinic.replace_host()
+    numbers = clinic.run_evaluation()
+    assert numbers and copy not in numbers
+
+
+@pytest.mark.parametrize("has_initial_weights", [False, True])
+def test_copy_that_a_run_cannot_inherit_skips_no_image_after_a_state_loss(tmp_path, has_initial_weights):
+    """Random weights have no source run. With initial weights, the copy has been removed."""
+    clinic = Clinic(tmp_path)
+    parts = [create_image_part(tmp_path / f"images{index}", index) for index in range(2)]
+    training, validation = split_dataset(parts[0] + parts[1], 0.3)
+    original, copy = list_numbers(training)[-1], list_numbers(validation)[0]
+    shutil.copy(*(parts[x // 100].directory / parts[x // 100].sample_ids[x % 100] for x in (original, copy)))
+    assert copy not in clinic.run_epoch(training, validation)
+    clinic.start_run(has_initial_weights)
+    if has_initial_weights:
+        clinic.run_epoch(training, Subset(validation, range(1, len(validation))))
+    else:
+        clinic.run_epoch(Subset(training, range(len(training) - 1)), validation)
+    clinic.replace_host()
+    assert clinic.run_epoch() == list_numbers(validation)[has_initial_weights:]
+    if has_initial_weights:
+        added_split = split_dataset(parts[0] + parts[1] + create_image_part(tmp_path / "images2", 2), 0.3)
+        added_validation = Subset(added_split[1], range(1, len(added_split[1])))
+        assert clinic.run_epoch(added_split[0], added_validation) == list_numbers(added_validation)
+
+
 def test_trained_image_that_moves_to_another_part_and_side_is_skipped(tmp_path):
     clinic = Clinic(tmp_path)
     parts = [create_image_part(tmp_path / f"images{index}", index) for index in range(3)]
@@ -166,3 +223,53 @@ def test_added_datasets_with_equal_ids_skip_no_sample(tmp_path):
         assert clinic.run_epoch(*split) == list_numbers(split[1])
     clinic.replace_host()
     assert clinic.run_evaluation() == list_numbers(split[1])
+
+
+@pytest.mark.parametrize(
+    "is_wrapped",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="only a part's ids have a prefix"
+            ),
+        ),
+    ],
+)
+def test_second_directory_keeps_the_split_of_the_first(tmp_path, is_wrapped):
+    clinic = Clinic(tmp_path)
+    first, second = (create_image_part(tmp_path / f"images{index}", index) for index in range(2))
+    dataset = ConcatDataset([first]) if is_wrapped else first
+    expected = clinic.run_epoch(*split_dataset(dataset, 0.3))
+    split = split_dataset(dataset + second, 0.3)
+    assert [number for number in list_numbers(split[1]) if number < 100] == expected != []
+    assert clinic.run_epoch(*split) == list_numbers(split[1])
+
+
+@pytest.mark.parametrize("first_request", ["request_rows", "run_evaluation", "run_epoch"])
+def test_nested_parts_keep_their_former_offsets_through_a_state_loss(tmp_path, first_request):
+    dataset = reduce(add, (create_part(index, False) for index in range(4)))
+    clinic = Clinic(tmp_path)
+    clinic.has_stable_split = False
+    clinic.restart_client()
+    expected = clinic.run_epoch(*split_dataset(dataset, 0.3, groups=range(len(dataset))))
+    clinic.has_stable_split = True
+    clinic.replace_host()
+    assert getattr(clinic, first_request)()
+    assert clinic.run_epoch() == clinic.run_evaluation() == expected
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_random_changes_of_the_parts_validate_no_trained_sample(tmp_path, seed):
+    generator, clinic, indices = random.Random(seed), Clinic(tmp_path), [0, 1, 2]
+    for new_index in range(3, 9):
+        parts = [create_part(index, False, 30 + new_index) for index in indices]
+        split = split_dataset(reduce(add, parts) if seed % 2 else ConcatDataset(parts), 0.5)
+        numbers = clinic.run_epoch(*split)
+        assert clinic.trained.isdisjoint(numbers)
+        indices.insert(generator.randint(0, len(indices)), new_index)
+        if generator.random() < 0.4:
+            indices.pop(generator.randrange(len(indices)))
+        if generator.random() < 0.3:
+            clinic.start_run(has_initial_weights=True)

@@ -111,8 +111,13 @@ class SplitHistory(msgspec.Struct, frozen=True):
         return history._withdraw_trained_groups(listing)
 
     def follow_moved_images(self, listing: SplitListing) -> Self:
-        """Return the history with the keys that its images have in `listing`."""
-        if self.kind != "base_ids":
+        """Return the history with the keys that its images have in `listing`, if both have only images.
+
+        Otherwise the former image keys must count as removed: they may be the only evidence that another
+        part has shifted, whose trained samples have new keys.
+        """
+        formats = self._trained["format"], listing.training.formats, listing.validation.formats
+        if self.kind != "base_ids" or any((values <= INPUT_FORMAT).any() for values in formats):
             return self
         trained_keys = map_moved_keys(self._trained["key"], listing)
         admitted_keys = map_moved_keys(self._admitted["key"], listing)

@@ -179,6 +179,10 @@ class SplitStore:
             earlier_run_keys=stored.earlier_run_keys and add_moved_keys(stored.earlier_run_keys, listing),
         )
         base = self._find_version(context) or self._begin_version(context, listing)
+        if listing.validation_reader and not base.history.kind:
+            stored = replace(
+                stored, copied_keys=stored.copied_keys | self._find_source_copies(listing, context)
+            )
         history = self._add_listing(base, listing, context.step).history
         is_random, is_evaluation = self._source.is_split_random, self._source.engine.settings.is_evaluation
         step = 0 if is_evaluation else math.inf
@@ -347,6 +351,14 @@ class SplitStore:
                     keys = lost.restrict_to_all_runs().find_admitted_keys(listing, self._salt)
                     histories.append(SplitHistory.from_unknown_past(None).add_past_admissions(keys))
         return _Version(SplitHistory.from_earlier_runs(histories, listing))
+
+    def _find_source_copies(self, listing: SplitListing, context: SplitContext) -> frozenset[int]:
+        """Return the validation keys of `listing` that are `copied_keys` of a source run."""
+        keys: set[int] = set()
+        for name in self.list_source_runs(context):
+            with contextlib.suppress(StateFileError), self._source.report_duration():
+                keys |= self._read_file(name).copied_keys
+        return add_moved_keys(frozenset(keys), listing).intersection(listing.validation.keys.tolist())
 
     def _find_earlier_run_keys(
         self, stored: _RunFile, base: _Version, listing: SplitListing, context: SplitContext
