@@ -5,6 +5,7 @@ Found by independent tests of the fix in growth-moves-samples-of-other-part.md, 
 | Case | Symptom | State |
 | --- | --- | --- |
 | `inserted_image_directory_skips_validation` | After a new directory that sorts first, most validation images were skipped. | Fixed |
+| `moved_images_admit_trained_samples_of_other_part` | With the first form of the fix, trained samples of a shifted part beside images were validated. No release has the bug. | Fixed |
 | `inserted_part_validates_trained_samples`, `insertion_with_growth_validates_trained_samples`, `removal_down_to_one_part_validates_trained_samples` | After an insertion or a removal before parts with equal ids, trained samples are validated. | Open |
 | `inserted_part_skips_all_validation` | After an insertion before parts with distinct ids, all validation samples are skipped. | Open |
 | `added_datasets_skip_untrained_samples` | With `a + b + c + d` and equal ids, most validation samples are skipped. | Open |
@@ -15,7 +16,10 @@ Found by independent tests of the fix in growth-moves-samples-of-other-part.md, 
 It loads no sample and stores nothing, so it also applies to the histories of 0.5.0. It never changes a key that is still listed, so growth and appended parts have no effect.
 `copied_keys` and `earlier_run_keys` get the new keys too. Otherwise a summary admitted a moved copy of a trained image, which was validated after a state loss.
 
-**Limits of the fix.** An image with several keys, as with oversampling, is not mapped. Nor is a shift above 1024, or one during a state loss. Those samples count as removed or new, which skips untrained images.
+A history is mapped only if its training keys and the listing are all images. The first form of the fix mapped every history. With `[arrays1, images]` changed to `[arrays0, arrays1, images]` and equal ids in the arrays, the former image keys were the only removed keys, and so the only reason to refuse the new keys of `arrays1`.
+`copied_keys` and `earlier_run_keys` are mapped in every case, because they only omit keys from a summary.
+
+**Limits of the fix.** A history with other samples, or with the unknown samples of a state loss, is not mapped. An image with several keys, as with oversampling, is not mapped. Nor is a shift above 1024, or one during a state loss. Those samples count as removed or new, which skips untrained images.
 
 **Cost.** A few sorts of the keys for each history that an inventory reads, if a dataset of the kind `base_ids` has images.
 
@@ -39,4 +43,4 @@ It failed both forms of `moved_part_withdraws_admissions_of_held_out_groups`, an
 
 An exact fix for the rest needs a name for each part from the Task, which is a new feature. Ids that are distinct across the parts avoid the validation of trained samples.
 
-**Test.** tests/client/test_moved_parts.py has the fix, the four regressions, and expected failures for equal ids.
+**Test.** tests/client/test_moved_parts.py has the fix, `test_moved_images_admit_no_trained_sample_of_another_part`, the four regressions, and expected failures for equal ids.

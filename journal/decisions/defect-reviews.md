@@ -258,6 +258,9 @@ at 3219e548, dropped no sample and passed their audits. Each three had equal bat
 | `appended_part_is_mistaken_for_moved_part` | fixed | The same; `test_appended_part_that_repeats_rows_of_a_grown_part_skips_no_sample` |
 | `moved_part_withdraws_admissions_of_held_out_groups` | fixed | The same; `test_untrained_groups_stay_admitted_after_the_first_part_was_absent` |
 | Lead: `copied_keys` and `earlier_run_keys` are not mapped after a move | fixed | The same; `test_moved_copy_of_a_trained_image_is_skipped_after_a_state_loss`. `earlier_run_keys` has the same mapping, and no test of its own. |
+| `moved_images_admit_trained_samples_of_other_part` | fixed | The same, by mapping only histories and listings of images; `test_moved_images_admit_no_trained_sample_of_another_part` |
+| `state_loss_after_initial_weights_validates_known_copies` | fixed | initial-weights-forget-known-copies.md; `test_copy_that_a_source_run_has_found_is_skipped_after_a_state_loss` |
+| `second_directory_redraws_split_of_first` | open | second-part-redraws-split-of-first.md. No rule keeps both present splits. Script, README line and xfail. |
 | `+` on the first part moves the samples of the later parts | inherent | growth-moves-samples-of-other-part.md. 0.5.0 moved those of the first part instead. README line and xfail. |
 | Three false sentences in docs/reference/validation.md | fixed | Insertion and reordering, nested parts, and wrappers of a caching subclass |
 | Lead: an uncommitted first inventory, samples that move to validation, then a state loss | fixed | unknown-weights-validate-lost-runs.md; `test_uncommitted_first_inventory_does_not_hide_the_earlier_runs` |
