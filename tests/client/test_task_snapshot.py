@@ -11,12 +11,18 @@ import pytest
 import torch
 from torch.utils.data import ConcatDataset, Subset
 
+from gpsl.client.datasets import task_snapshot
 from gpsl.client.datasets.task_snapshot import MAX_ARRAY_BYTES, TaskSnapshots
 from gpsl.data.labels_file import hash_tables
 from gpsl.errors import DatasetLoadError
 from tests.client.test_label_changes import Clinic, Wrapper, load_images, split_randomly
 from tests.client.test_sample_identity import open_epoch, request_rows
 from tests.client.test_worker import start_worker
+
+
+@pytest.fixture(autouse=True)
+def isolate_buffer_errors(monkeypatch):
+    monkeypatch.setattr(task_snapshot, "_buffer_errors", {})
 
 
 def test_tensor_is_restored_and_stays_resizable():
@@ -96,18 +102,8 @@ def test_closed_resource_of_one_part_is_not_restored(tmp_path, kind, reader_rows
     resource.close()
 
 
-@pytest.mark.parametrize(
-    "kind",
-    [
-        "array",
-        pytest.param(
-            "mmap",
-            marks=pytest.mark.xfail(
-                strict=True, raises=DatasetLoadError, reason="a snapshot refers to the view"
-            ),
-        ),
-    ],
-)
+@pytest.mark.xfail(strict=True, raises=DatasetLoadError, reason="a snapshot refers to the array")
+@pytest.mark.parametrize("kind", ["array", "mmap"])
 def test_load_can_resize_an_array_and_close_a_mapping(tmp_path, kind):
     def load_dataset(_):
         images = load_images(tmp_path, "labels.csv")
@@ -197,35 +193,69 @@ def test_table_that_validation_overwrites_first_is_restored(tmp_path):
 
 
 @pytest.mark.parametrize("is_attribute", [False, True])
-def test_load_that_resizes_an_array_is_not_repeated(tmp_path, is_attribute):
+@pytest.mark.parametrize("is_wrapped", [False, True])
+def test_no_load_follows_one_that_could_not_resize_an_array(tmp_path, is_attribute, is_wrapped):
     def load_dataset(_):
         calls.append(len(calls))
-        tables["targets"].resize(len(calls))
+        if len(calls) == 2:  # A third call would take the stale table for the current one.
+            try:
+                tables["targets"].resize(4)
+            except ValueError as error:
+                if is_wrapped:
+                    raise OSError("cannot update the targets") from error
+                raise
         return load_images(tmp_path, "labels.csv")
 
     Clinic(tmp_path, 0)
-    calls, tables = [], {"targets": np.zeros(0)}
-    source = start_worker(tmp_path, load_dataset=load_dataset)._source
-    if is_attribute:
-        tables = vars(source.engine.task)
-        tables["targets"] = np.zeros(0)
-    calls.clear()
-    for _ in range(3):
+    calls = []
+    source, other = (start_worker(tmp_path, load_dataset=load_dataset)._source for _ in range(2))
+    tables = vars(source.engine.task) if is_attribute else {}
+    tables["targets"] = np.zeros(0)
+    source.call_load_dataset(0, 0)
+    with pytest.raises(OSError if is_wrapped else ValueError):
         source.call_load_dataset(0, 0)
-    assert calls == [0, 1, 2]
+    for later_source in (source, other):
+        with pytest.raises(RuntimeError, match=r"assign a new one.*cannot resize"):
+            later_source.call_load_dataset(0, 0)
+    assert calls == [0, 1]
 
 
-@pytest.mark.parametrize("change", ["resize", "overwrite", "replace"])
+@pytest.mark.xfail(strict=True, raises=ValueError, reason="the check for replaced attributes refers to it")
+def test_load_can_resize_an_attribute(tmp_path):
+    source = start_worker(tmp_path, load_dataset=lambda _: source.engine.task.targets.resize(4))._source
+    source.engine.task.targets = np.zeros(0)
+    source.call_load_dataset(0, 0)
+
+
+def test_replaced_cache_keeps_its_later_entries_through_restorations():
+    task, snapshots = types.SimpleNamespace(cache=np.zeros(4)), TaskSnapshots()
+    snapshot = snapshots.create_snapshot(task, 6)
+    for row in range(2):
+        with snapshots.track_changes(task, 6):
+            task.cache = np.zeros(4)
+        snapshots.restore_snapshot(snapshot)
+        task.cache[row] = 1
+    assert task.cache.tolist() == [1, 1, 0, 0]
+
+
+def test_constant_array_does_not_displace_an_earlier_table():
+    task = types.SimpleNamespace(table=torch.zeros(4), constant=np.zeros(MAX_ARRAY_BYTES, bool))
+    snapshots = TaskSnapshots()
+    snapshot = snapshots.create_snapshot(task, 6)
+    with snapshots.track_changes(task, 6):
+        task.table[:] = 1
+    snapshots.restore_snapshot(snapshot)
+    assert not task.table.any()
+
+
+@pytest.mark.parametrize("change", ["overwrite", "replace"])
 @pytest.mark.parametrize("container_type", [dict, list])
-def test_unshared_array_is_restored_and_stays_resizable(container_type, change):
+def test_array_is_restored_in_any_order(container_type, change):
     tables = {0: np.zeros(4)} if container_type is dict else [np.zeros(4)]
     task, snapshots, history = types.SimpleNamespace(tables=tables), TaskSnapshots(), []
     for load_index in range(1, 4):
         with snapshots.track_changes(task, 6):
-            if change == "resize":
-                tables[0].resize(4 + load_index)
-            elif change == "replace":
-                tables[0] = None  # The next array may get the same id.
+            if change == "replace":
                 tables[0] = np.zeros(4)
             tables[0][:] = load_index
         history.append((snapshots.create_snapshot(task, 6), tables[0].tolist()))
@@ -250,12 +280,3 @@ def test_replaced_array_above_the_copy_limit_is_restored():
         task.table = np.ones(1, bool)
     snapshots.restore_snapshot(snapshot)
     assert len(task.table) == MAX_ARRAY_BYTES + 1
-
-
-@pytest.mark.xfail(strict=True, raises=ValueError, reason="only a reference can restore a large array")
-def test_array_above_the_copy_limit_stays_resizable():
-    task, snapshots = types.SimpleNamespace(table=np.zeros(MAX_ARRAY_BYTES + 1, bool)), TaskSnapshots()
-    snapshot = snapshots.create_snapshot(task, 6)
-    with snapshots.track_changes(task, 6):
-        task.table.resize(1)
-    snapshots.restore_snapshot(snapshot)

@@ -14,7 +14,7 @@ from gpsl.client.datasets.load_scopes import LoadScopes
 from gpsl.client.datasets.row_fingerprints import RowFingerprints
 from gpsl.client.datasets.row_reader import RowReader, convert_base_exception
 from gpsl.client.datasets.sample_search import compute_signature
-from gpsl.client.datasets.task_snapshot import MAX_DEPTH, TaskSnapshot, TaskSnapshots, watch_attributes
+from gpsl.client.datasets.task_snapshot import MAX_DEPTH, TaskSnapshot, TaskSnapshots
 from gpsl.client.passes.engine import ClientEngine
 from gpsl.data.dicom_patients import track_header_reads
 from gpsl.data.labels_file import LabelsFile, track_labels_files
@@ -148,7 +148,7 @@ class DatasetSource:
     def call_load_dataset(self, epoch: int, seed_epoch: int) -> tuple[Dataset[Any], bool]:
         """Return the dataset, and whether loading it drew random numbers."""
         task, initial_states = self.engine.task, self._seed_construction(seed_epoch)
-        has_changed_attribute = watch_attributes(task)
+        attributes = dict(vars(task))
         self._last_epoch, self.engine.last_loaded_epoch = None, epoch
         self.engine.load_count += 1
         max_depth = self._get_snapshot_depth()
@@ -166,7 +166,7 @@ class DatasetSource:
         if self.labels_files:
             self.last_labeled_load = dataset, self.labels_files
         self.last_snapshot = self.snapshots.create_snapshot(task, max_depth) if self.labels_files else None
-        if has_changed_attribute():
+        if any(attributes.get(name, value) is not value for name, value in vars(task).items()):
             self.engine.loaded_clients.clear()
         self.engine.loaded_clients.add(self.client_index)
         return dataset, self._encode_states() != initial_states

@@ -3,7 +3,7 @@
 A snapshot is an undo log. Before each later call of a dataset method, the client takes shallow copies of the
 namespaces, containers and arrays that the Task's own code can reach, and keeps those that the call changes.
 It restores only the entries that a later load has changed, so other state of the Task stays current.
-A reference makes `ndarray.resize` fail, so `detach_arrays` removes those that it can.
+The copies refer to the Task's arrays, so `ndarray.resize` and closing a viewed `mmap` fail during a call.
 """
 
 import collections
@@ -11,7 +11,7 @@ import contextlib
 import sys
 import types
 import weakref
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Iterable, Iterator
 from typing import Any
 
 import numpy as np
@@ -24,23 +24,9 @@ MAX_SEARCHED_ITEM_COUNT = 1024
 MAX_ARRAY_BYTES = 8 * 2**20
 """For all arrays of one snapshot."""
 _MISSING = object()
-_UNSHARED_REFERENCE_COUNT = 3
-"""The Task's variable, `_EntriesCopy.entries`, and the argument of `sys.getrefcount`."""
 
-
-class _DetachedArray:
-    """The values of an array that only one variable refers to, so that a copy can replace it."""
-
-    def __init__(self, array: Any) -> None:
-        self.array_id, self.values = id(array), array.copy("K")
-
-    def is_unchanged(self, current: Any) -> bool:
-        return (
-            id(current) == self.array_id  # A new object may have the id of a freed one.
-            and type(current) is np.ndarray
-            and (current.shape, current.dtype) == (self.values.shape, self.values.dtype)
-            and current.tobytes() == self.values.tobytes()
-        )
+_buffer_errors = weakref.WeakKeyDictionary[type, str]()
+"""By Task class, because all its instances share the module variables that the failed call has left."""
 
 
 class _EntriesCopy:
@@ -50,30 +36,14 @@ class _EntriesCopy:
         self.owner = owner
         self.entries = self._read_entries()
 
-    def detach_arrays(self, max_byte_count: int) -> int:
-        """Replace the references to unshared arrays with their values. Return the copied byte count."""
-        entries, byte_count = self.entries, 0
-        if len(entries) > MAX_SEARCHED_ITEM_COUNT:
-            return 0
-        for key in list(entries) if isinstance(entries, dict) else range(len(entries)):
-            if (
-                type(entries[key]) is np.ndarray
-                and entries[key].flags.owndata
-                and sys.getrefcount(entries[key]) == _UNSHARED_REFERENCE_COUNT
-                and byte_count + entries[key].nbytes <= max_byte_count
-            ):
-                byte_count += entries[key].nbytes
-                entries[key] = _DetachedArray(entries[key])
-        return byte_count
-
     def find_changed_keys(self) -> set[Any]:
         former, current = self.entries, self._read_entries()
         if isinstance(former, list):
             if len(former) != len(current):
                 return set(range(max(len(former), len(current))))
-            return {index for index, value in enumerate(current) if _is_changed(former[index], value)}
+            return {index for index, value in enumerate(current) if value is not former[index]}
         keys = former.keys() | current.keys()
-        return {key for key in keys if _is_changed(former.get(key, _MISSING), current.get(key, _MISSING))}
+        return {key for key in keys if former.get(key, _MISSING) is not current.get(key, _MISSING)}
 
     def get_value_pair(self, other: "_EntriesCopy", key: Any) -> tuple[Any, Any]:
         if isinstance(self.entries, list):
@@ -82,14 +52,9 @@ class _EntriesCopy:
 
     def restore_keys(self, keys: set[Any]) -> None:
         owner, entries = self.owner, self.entries
-        if isinstance(entries, dict):
-            entries = entries | {key: _build_value(entries[key]) for key in keys & entries.keys()}
         if isinstance(owner, list):
             is_resized = len(owner) != len(entries)
-            owner[:] = [
-                _build_value(value) if is_resized or i in keys else owner[i]
-                for i, value in enumerate(entries)
-            ]
+            owner[:] = [value if is_resized or i in keys else owner[i] for i, value in enumerate(entries)]
         elif isinstance(owner, type | types.CellType):
             for key in keys & entries.keys():
                 setattr(owner, key, entries[key])
@@ -139,8 +104,7 @@ class _ArrayCopy:
 class _VariableCopies:
     """Copies all that `task` reaches. It refers to the Task's objects, so it must be short-lived."""
 
-    def __init__(self, task: object, max_depth: int, is_detached: bool = False) -> None:
-        self._is_detached = is_detached
+    def __init__(self, task: object, max_depth: int) -> None:
         self._packages = {base.__module__.partition(".")[0] for base in type(task).__mro__}
         self.copies: dict[int, _EntriesCopy | _ArrayCopy] = {}
         """By the id of their owner."""
@@ -178,8 +142,6 @@ class _VariableCopies:
         if not is_copied:
             return ()
         self.copies[id(value)] = copy = _EntriesCopy(value)
-        if self._is_detached:
-            self._array_byte_count += copy.detach_arrays(MAX_ARRAY_BYTES - self._array_byte_count)
         if len(entries := copy.entries) > MAX_SEARCHED_ITEM_COUNT:
             return list(bases)
         if isinstance(entries, dict):
@@ -232,10 +194,23 @@ class TaskSnapshots:
 
     @contextlib.contextmanager
     def track_changes(self, task: object, max_depth: int, is_reverted: bool = True) -> Iterator[None]:
-        """Without `is_reverted`, an entry is restored only if a load changes it too."""
-        copies = _VariableCopies(task, max_depth, is_detached=True).copies if self._snapshots else {}
+        """Without `is_reverted`, an entry is restored only if a load changes it too.
+
+        The Task does not expect an error that the copies cause, so it may leave a cache half updated.
+        Every call after such an error therefore fails too.
+        """
+        if message := _buffer_errors.get(type(task)):
+            raise RuntimeError(message)
+        copies = _VariableCopies(task, max_depth).copies if self._snapshots else {}
         try:
             yield
+        except Exception as error:
+            if cause := _find_buffer_error(error):
+                _buffer_errors[type(task)] = (
+                    "a dataset method resized a NumPy array or closed an mmap that the client refers to; "
+                    f"assign a new one instead, and restart the client ({type(cause).__name__}: {cause})"
+                )
+            raise
         finally:
             while copies:  # The traceback of an error must not keep them.
                 if keys := (copy := copies.popitem()[1]).find_changed_keys():
@@ -246,9 +221,7 @@ class TaskSnapshots:
             for owner_id, keys in snapshot.changed_keys.items():
                 copy = snapshot.copies[owner_id]
                 with contextlib.suppress(TypeError, RuntimeError):  # The tensor now requires a gradient.
-                    if isinstance(current := type(copy)(copy.owner), _EntriesCopy):
-                        current.detach_arrays(MAX_ARRAY_BYTES)
-                    self._add_change(current, keys)
+                    self._add_change(type(copy)(copy.owner), keys)
                 copy.restore_keys(keys)
 
     def _add_change(self, former: _EntriesCopy | _ArrayCopy, keys: set[Any]) -> None:
@@ -260,21 +233,13 @@ class TaskSnapshots:
                     snapshot.changed_keys.setdefault(owner_id, set()).update(keys)
 
 
-def watch_attributes(task: object) -> Callable[[], bool]:
-    """Return a function that tells whether an attribute of `task` has another value since this call."""
-    copy = _EntriesCopy(task)
-    copy.detach_arrays(MAX_ARRAY_BYTES)
-    return lambda: any(
-        _is_changed(copy.entries.get(name, value), value) for name, value in vars(task).items()
-    )
-
-
-def _is_changed(entry: Any, current: Any) -> bool:
-    return not (entry is current or (type(entry) is _DetachedArray and entry.is_unchanged(current)))
-
-
-def _build_value(entry: Any) -> Any:
-    return entry.values.copy("K") if type(entry) is _DetachedArray else entry
+def _find_buffer_error(error: BaseException | None) -> BaseException | None:
+    """Return the error of resizing or closing a referenced buffer, which the Task may have wrapped."""
+    if error is None or isinstance(error, BufferError):
+        return error
+    if type(error) is ValueError and "cannot resize an array" in str(error):
+        return error
+    return _find_buffer_error(error.__context__)
 
 
 def _iterate_item_pairs(former: Any, current: Any, max_depth: int) -> Iterator[tuple[Any, Any]]:
