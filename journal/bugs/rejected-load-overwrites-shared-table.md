@@ -31,16 +31,26 @@ Labels are accepted column by column, and copied from several datasets if those 
 | `snapshot_acts_with_constant_labels` | A load that opened one table twice looked like a change. | Equal digests count once. |
 | `snapshot_restores_closed_file` | A closed file was restored, so no sample was readable. | The restoration is undone if the last load's variables make more probes readable. Only the probes then guard a shared table. |
 | `snapshot_restores_closed_file_of_one_part` | One readable probe kept the restoration, and the run stalled. | The sets of readable probes are compared. |
-| `snapshot_makes_task_array_unresizable` | `ndarray.resize` and `mmap.close` counted the snapshot's reference, and the run stalled. | An array that only one variable refers to is kept by value, and restored as a new array. A weak reference would not do: `resize` refuses that too. |
+| `snapshot_makes_task_array_unresizable`, `closed_mmap_stalls_run_with_constant_labels` | `ndarray.resize` and `mmap.close` count the snapshot's reference, and the run stalls. Both work in 0.5.0. | Open. The attempts are below. |
 | `snapshot_retains_evicted_cache_entries` | 80 images of a cache of 20 were alive. | The snapshot became an undo log. It had held a copy of every container. |
-| `repeated_load_keeps_stale_table` | Samples trained with their neighbour's target. An earlier fix repeated the load after `resize` had failed, and the second call found a half-updated cache. | The retry is removed. |
+| `repeated_load_keeps_stale_table` | Samples trained with their neighbour's target: the call after a failed `resize` found a half-updated cache. | After that error, every dataset method of the Task's class fails with the cause, until the client restarts. Removing the immediate retry was not enough: with the client's ordinary retry, 191 of 360 targets were wrong. |
 | `restored_offsets_index_new_file` | Targets shifted. An earlier fix skipped a closed file, but restored its offsets. | A snapshot is restored whole, or not at all. |
-| `resize_of_task_attribute_stalls_run` | `resize` failed for an attribute of the Task, as in 0.5.0: the check for replaced attributes referred to it. | That check keeps unshared arrays by value too, which copies up to 8 MiB for each load. |
+| `resize_of_task_attribute_stalls_run` | `resize` fails for an attribute of the Task, as in 0.5.0: the check for replaced attributes refers to it. | Open. |
+| `restored_array_loses_cached_samples`, `constant_array_displaces_table_from_snapshot` | Wrong targets and a stall, from keeping arrays by value. | That mechanism is removed. |
+
+**Failed attempts to allow `resize` and `mmap.close`.**
+
+| Attempt | Result |
+| --- | --- |
+| Discard the snapshots, and repeat the failed load (12989f6e) | Undone: the second call found a half-updated cache, and targets shifted silently. |
+| Keep an array by value if `sys.getrefcount` shows one variable (dfaf62fa) | Undone: each restoration lost what `__getitem__` had cached in the array since, while the set of cached rows stayed, so evaluations got zeros. Constant arrays also used up the 8 MiB before a table that the load overwrote. |
+| A weak reference | Not built: `resize` refuses that too. |
+| Copy nothing while no labels file has changed | Not built, since it is not exact: the file can change between the check and the load's read, and a load can open another file. Copying only once the load opens a changed file is too late, because it may have overwritten its table by then. |
 
 **Open.** Each has a README line.
 
 - A table in a file, in a library's object that is changed in place, or in a larger array that is overwritten, is not restored. Above 16 simulated clients, only attributes are. [Only probes guard these](table-in-a-file-shifts-rare-targets.md).
-- A reference still blocks `resize` of an array beyond 8 MiB in total, in a tuple, or with an alias that the load drops first, and `close` of an `mmap` with a view. Without it, a replaced table would not be restored, and targets could shift unnoticed. Two `xfail` tests show it.
+- A reference blocks `resize` of an array, and `close` of an `mmap` with a view, even with constant labels. Without it, a replaced table would not be restored, and targets could shift unnoticed. Two `xfail` tests show it. A Task that catches the error itself is not stopped.
 - A closed file that no probe reads is restored, so the samples that read it are unreadable. It has an `xfail` test.
 - After a continuation, a rejected correction does not reach the stored validation split. It has an `xfail` test.
 
