@@ -3,6 +3,7 @@
 import subprocess
 
 import pytest
+from torch.utils.data import ConcatDataset, Dataset
 
 import gpsl
 from gpsl.data import dicom_patients, labels_file
@@ -155,6 +156,82 @@ def test_corrected_patient_applies_to_a_dataset_with_rewritten_paths(tmp_path):
     open_epoch(clinic.worker, 0)
     clinic.write_patients({clinic.training_paths[0]: clinic.validation_patient})
     assert clinic.count_validated_rows() == len(clinic.validation_paths) - 3
+
+
+class SelectedImages(Dataset):
+    """The first `row_count` rows of `images`, with their ids and groups."""
+
+    def __init__(self, images, row_count):
+        self.images = images
+        self.sample_ids, self.sample_groups = images.sample_ids[:row_count], images.sample_groups[:row_count]
+
+    def __len__(self):
+        return len(self.sample_ids)
+
+    def __getitem__(self, index):
+        return self.images[index]
+
+
+def omit_last_row(images):
+    return SelectedImages(images, len(images) - 1)
+
+
+def add_unwrapped_part(wrapper):
+    directory = wrapper.images.directory / f"other-{len(wrapper)}"
+    if not directory.exists():
+        directory.mkdir()
+        rows = write_images(directory, "other", 1, seed=len(wrapper))
+        replace_patients(directory / "labels.csv", {rows[0][0]: directory.name})
+    return ConcatDataset([wrapper, load_images(directory, "labels.csv")])
+
+
+def wrap_first_part(images):
+    return add_unwrapped_part(SelectedImages(images, len(images)))
+
+
+def create_wrapping_clinic(directory, wrap_images):
+    clinic = Clinic(directory, "two files")
+    for file_name in "labels.csv", "validation.csv":  # It may write files, which a Task's load must not.
+        wrap_images(load_images(directory, file_name))
+    clinic.worker = start_worker(
+        directory,
+        load_dataset=lambda _: wrap_images(load_images(directory, "labels.csv")),
+        load_validation_dataset=lambda _: wrap_images(load_images(directory, "validation.csv")),
+    )
+    open_epoch(clinic.worker, 0)
+    return clinic
+
+
+def count_rows_skipped_by_correction(clinic):
+    row_count = clinic.count_validated_rows()
+    clinic.write_patients({clinic.training_paths[0]: clinic.validation_patient})
+    return row_count - clinic.count_validated_rows()
+
+
+@pytest.mark.parametrize("wrap_images", [omit_last_row, wrap_first_part])
+def test_corrected_patient_applies_to_a_wrapper(tmp_path, wrap_images):
+    clinic = create_wrapping_clinic(tmp_path, wrap_images)
+    load_count = clinic.worker._engine.load_count
+    assert count_rows_skipped_by_correction(clinic) == 3
+    assert clinic.worker._engine.load_count == load_count
+
+
+def test_corrected_patient_of_an_unselected_image_skips_nothing(tmp_path):
+    clinic = create_wrapping_clinic(tmp_path, omit_last_row)
+    clinic.write_patients({clinic.training_paths[-1]: clinic.validation_patient})
+    assert clinic.count_validated_rows() == len(clinic.validation_paths) - 1
+
+
+@pytest.mark.parametrize("wrap_images", [omit_last_row, wrap_first_part])
+def test_corrected_validation_patient_of_a_wrapper_withdraws_the_upload_once(tmp_path, wrap_images):
+    clinic = create_wrapping_clinic(tmp_path, wrap_images)
+    allocation = upload_validation_rows(clinic.worker, 100)
+    assert list_changed_ranges(clinic.worker, allocation) == []
+    patients = {path: f"P{index // 3 + 100}" for index, path in enumerate(clinic.validation_paths)}
+    patients[clinic.validation_paths[0]] = clinic.patients[clinic.training_paths[0]]
+    replace_patients(tmp_path / "validation.csv", patients)
+    assert list_changed_ranges(clinic.worker, allocation) == [(0, 5)]
+    assert list_changed_ranges(clinic.worker, upload_validation_rows(clinic.worker, 100)) == []
 
 
 def test_restart_after_an_added_training_row_keeps_the_upload(tmp_path):

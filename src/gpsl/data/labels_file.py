@@ -155,6 +155,13 @@ class LabelsFile:
             if patient != loaded.get(path)
         }
 
+    def get_patient_corrections(self) -> dict[tuple[str, str | None], str]:
+        """Return `get_corrected_patients` by the path and its patient in the first table."""
+        if not (corrected := self.get_corrected_patients()):
+            return {}
+        loaded = dict(zip(self._table.paths, remove_placeholders(self._table.patients or []), strict=False))
+        return {(path, loaded.get(path)): patient for path, patient in corrected.items()}
+
     def copy_table(self) -> LabelTable:
         """Return the first table. The Task may modify the result."""
         return self._table._replace(paths=list(self._table.paths), labels=self._table.labels.clone())

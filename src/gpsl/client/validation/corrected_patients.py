@@ -3,7 +3,8 @@
 Nothing here calls `load_dataset`, which may fail for an invalid file, or redraw a stored random split.
 """
 
-from collections.abc import Sequence
+import functools
+from collections.abc import Mapping, Sequence
 from typing import Any
 
 import numpy as np
@@ -19,7 +20,7 @@ from gpsl.client.datasets.sample_keys import (
 )
 from gpsl.client.validation.split_history import SplitHistory
 from gpsl.data.labels_file import LabelsFile, hash_current_patients
-from gpsl.model.sample_groups import Groups
+from gpsl.model.sample_groups import Groups, read_sample_groups
 from gpsl.sampling.draws import Array
 
 
@@ -33,7 +34,7 @@ def find_rows_of_trained_patients(
     training, files = source.last_labeled_load or ((), [])
     if hash_current_patients(files).issubset(history.patient_digests):
         return np.zeros(0, np.int64)
-    groups = _list_corrected_group_keys(validation)
+    groups = _list_corrected_group_keys(validation, files)
     is_trained = np.zeros(len(groups), bool)
     base = find_base(training)[0]  # A later load may have split off a trained image.
     for dataset in (training,) if base is training else (training, base):
@@ -41,7 +42,7 @@ def find_rows_of_trained_patients(
             mask = history.find_trained(ids.keys, step)
             if dataset is not training:  # A Task's own ids need only be valid for the training dataset.
                 mask &= ids.formats > INPUT_FORMAT
-            is_trained |= np.isin(groups, _list_corrected_group_keys(dataset)[mask])
+            is_trained |= np.isin(groups, _list_corrected_group_keys(dataset, files)[mask])
     return np.flatnonzero(is_trained & (groups != 0))
 
 
@@ -50,13 +51,28 @@ def hash_patient_assignments(validation: Any, files: Sequence[LabelsFile]) -> fr
     pairs = list({pair for file in files for pair in file.get_current_patients().items()})
     if not pairs:
         return frozenset()
-    is_shared = np.isin(hash_texts(patient for _, patient in pairs), _list_corrected_group_keys(validation))
+    groups = _list_corrected_group_keys(validation, files)
+    is_shared = np.isin(hash_texts(patient for _, patient in pairs), groups)
     return frozenset(hash_texts(ascii(pairs[index]) for index in np.flatnonzero(is_shared)).tolist())
 
 
-def _list_corrected_group_keys(dataset: Any) -> Array:
+def _list_corrected_group_keys(dataset: Any, files: Sequence[LabelsFile]) -> Array:
     corrected_keys = list_keys_of_groups(dataset, _read_corrected_patients)
+    if corrections := dict(item for file in files for item in file.get_patient_corrections().items()):
+        wrapper_keys = list_keys_of_groups(dataset, functools.partial(_read_wrapper_corrections, corrections))
+        corrected_keys = np.where(corrected_keys != 0, corrected_keys, wrapper_keys)
     return np.where(corrected_keys != 0, corrected_keys, list_group_keys(dataset))
+
+
+def _read_wrapper_corrections(
+    corrections: Mapping[tuple[str, str | None], str], dataset: Any
+) -> Groups | None:
+    """Match both `sample_ids` and `sample_groups`, because two labels files may have the same paths."""
+    ids = getattr(dataset, "sample_ids", None)
+    if hasattr(type(dataset), "get_labels_file") or ids is None or len(ids) != len(dataset):
+        return None
+    groups = read_sample_groups(dataset)
+    return groups and list(map(corrections.get, zip(map(str, ids), groups, strict=True)))
 
 
 def _read_corrected_patients(dataset: Any) -> Groups | None:
