@@ -374,6 +374,8 @@ at 3219e548, dropped no sample and passed their audits. Each three had equal bat
 | stored_validation_ignores_corrected_patients | fixed | The same test and journal file |
 | evaluation_with_invalid_labels_file_stalls_training, evaluation_redraws_stored_random_split, added_training_row_withdraws_stored_validation, restart_with_invalid_labels_file_hides_corrected_patients | fixed | tests/client/test_patient_changes.py; journal/bugs/corrected-training-patient-is-ignored.md |
 | restart_with_empty_dicom_files_drops_healthy_samples | fixed | tests/client/test_patient_changes.py; journal/bugs/dicom-outage-moves-split.md |
+| wrapped_part_misses_corrected_patients, selecting_wrapper_misses_corrected_patients, and the upload after a corrected validation patient behind those wrappers | fixed | tests/client/test_patient_changes.py; journal/bugs/corrected-training-patient-is-ignored.md |
+| corrected_label_hides_corrected_patients; corrected patients with derived groups, with filtered and rewritten ids, or in a wrapped part with rewritten ids | open | tests/known_issues/test_patient_limits.py; journal/bugs/corrected-training-patient-is-ignored.md |
 | A corrected DICOM header or Task's group of a trained sample | open | It can be missed until the next inventory; tests/known_issues/test_patient_limits.py |
 | restart_in_dicom_outage_drops_healthy_samples | fixed | tests/client/test_patient_changes.py; journal/bugs/dicom-outage-moves-split.md |
 | start_in_dicom_outage_trains_validation_patients | open | No fix was tried. The same journal file; tests/known_issues/test_patient_limits.py |
