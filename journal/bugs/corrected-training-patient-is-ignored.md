@@ -31,6 +31,8 @@ A correction, or a loaded new row, that gives a validation patient another image
 So does a corrected `patient_id` if the groups are derived from the patients, if `sample_ids` are both filtered and rewritten, or if one of the wrappers above
 omits or rewrites ids or groups: no exact key then relates a row to the file. tests/known_issues/test_patient_limits.py shows these and the next case.
 
+Beside an unwrapped part, a wrapper without `sample_groups` hides even uncorrected patients, because `list_keys_of_groups` returns the result of `find_groups`.
+
 In `corrected_label_hides_corrected_patients`, a corrected label repeats `load_dataset`, whose new split lacks the trained images, while the Task keeps its former
 validation side. The Task's own ids do not apply to the base dataset. An attempt that kept the dataset from before the repeated load passed the case, but was
 not adopted: `get_sample_ids` may read attributes of the later load, which would skip the wrong patients, and another dataset would stay in memory.

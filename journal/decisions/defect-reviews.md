@@ -376,6 +376,7 @@ at 3219e548, dropped no sample and passed their audits. Each three had equal bat
 | restart_with_empty_dicom_files_drops_healthy_samples | fixed | tests/client/test_patient_changes.py; journal/bugs/dicom-outage-moves-split.md |
 | wrapped_part_misses_corrected_patients, selecting_wrapper_misses_corrected_patients, and the upload after a corrected validation patient behind those wrappers | fixed | tests/client/test_patient_changes.py; journal/bugs/corrected-training-patient-is-ignored.md |
 | corrected_label_hides_corrected_patients; corrected patients with derived groups, with filtered and rewritten ids, or in a wrapped part with rewritten ids | open | tests/known_issues/test_patient_limits.py; journal/bugs/corrected-training-patient-is-ignored.md |
+| A wrapped part without `sample_groups` beside an unwrapped part has no groups | open | `find_groups` does not follow wrappers; tests/known_issues/test_patient_limits.py |
 | A corrected DICOM header or Task's group of a trained sample | open | It can be missed until the next inventory; tests/known_issues/test_patient_limits.py |
 | restart_in_dicom_outage_drops_healthy_samples | fixed | tests/client/test_patient_changes.py; journal/bugs/dicom-outage-moves-split.md |
 | start_in_dicom_outage_trains_validation_patients | open | No fix was tried. The same journal file; tests/known_issues/test_patient_limits.py |
