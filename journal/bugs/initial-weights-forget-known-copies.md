@@ -13,3 +13,6 @@ Case `state_loss_after_initial_weights_validates_known_copies`, found by an inde
 **Limits.** A copy is not inherited if no evaluation of a source run has found it, or if that inventory does not list it. The summary omits it from the inventory after the run's own first evaluation of it.
 
 **Test.** `test_copy_that_a_source_run_has_found_is_skipped_after_a_state_loss` and `test_copy_that_a_run_cannot_inherit_skips_no_image_after_a_state_loss`.
+
+**Regression.** An independent test found `inherited_copy_skips_new_images_after_state_loss`: after a state loss, one inherited copy made evaluations skip all images that were added later, even if the copy had been corrected.
+A run now inherits copies only if a training sample of its source runs is gone. The test is `test_corrected_copy_of_a_source_run_skips_no_new_image_after_a_state_loss`.

@@ -20,3 +20,6 @@ A restarted client has no dataset to keep. Only the probes check a `transform`, 
 `gpsl status` names an invalid file only once a request fails.
 
 **Cost.** None with a valid file. **Test.** tests/client/test_invalid_labels_file.py. The simulation has no datasets.
+
+**Another regression.** An independent test of the narrowed fix found `invalid_part_trains_former_labels_of_other_part`: while one part's CSV was invalid, a corrected part trained its former labels.
+An epoch with a pending correction now waits for the repair, and meanwhile withdraws nothing. The test is `test_invalid_part_lets_no_other_part_train_its_former_labels`.

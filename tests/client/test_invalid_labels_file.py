@@ -1,5 +1,6 @@
 """The open epochs of an `ImageDataset` keep their last valid rows while `labels.csv` is invalid."""
 
+import contextlib
 import csv
 
 import pytest
@@ -145,3 +146,23 @@ def test_failed_load_with_partial_output_withdraws_no_stored_row(tmp_path, has_w
     clinic.labels[list(clinic.labels)[-4]] = "O"
     clinic.write_tables()
     assert [list_changed_ranges(worker, allocation) for allocation in allocations] == [[], []]
+
+
+def test_invalid_part_lets_no_other_part_train_its_former_labels(tmp_path):
+    directories, tables = [tmp_path / "invalid", tmp_path / "corrected"], []
+    for seed, directory in enumerate(directories):
+        directory.mkdir()
+        tables.append([name for name, *_ in write_images(directory, directory.name, 12, seed)])
+        replace_labels(directory, [[name, 1 - seed, 0] for name in tables[-1]])
+    worker = start_worker(
+        tmp_path,
+        load_dataset=lambda _: ConcatDataset([load_images(path, "labels.csv") for path in directories]),
+    )
+    positions = range((allocation := open_epoch(worker, 0)).sample_count)
+    for directory, names, label in zip(directories, tables, ("O", 1), strict=True):
+        replace_labels(directory, [[name, label, 0] for name in names])
+    for position in positions:
+        with contextlib.suppress(DatasetLoadError):  # The client may wait for the repair.
+            assert compute_activations(worker, allocation, position)[1] == [1, 0]
+    replace_labels(directories[0], [[name, 1, 0] for name in tables[0]])
+    assert all(compute_activations(worker, allocation, position)[1] == [1, 0] for position in positions)

@@ -273,3 +273,23 @@ def test_random_changes_of_the_parts_validate_no_trained_sample(tmp_path, seed):
             indices.pop(generator.randrange(len(indices)))
         if generator.random() < 0.3:
             clinic.start_run(has_initial_weights=True)
+
+
+def test_corrected_copy_of_a_source_run_skips_no_new_image_after_a_state_loss(tmp_path):
+    clinic = Clinic(tmp_path)
+    parts = [create_image_part(tmp_path / f"images{index}", index) for index in range(3)]
+    training, validation = split_dataset(parts[0] + parts[1], 0.3)
+    numbers = list_numbers(training)[-1], list_numbers(validation)[0]
+    original_path, copy_path = (
+        parts[x // 100].directory / parts[x // 100].sample_ids[x % 100] for x in numbers
+    )
+    content = copy_path.read_bytes()
+    shutil.copy(original_path, copy_path)
+    assert len(clinic.run_epoch(training, validation)) == len(validation) - 1
+    copy_path.write_bytes(content)
+    clinic.start_run(True)
+    assert clinic.run_epoch(training, validation) == list_numbers(validation)
+    clinic.replace_host()
+    assert clinic.run_epoch() == list_numbers(validation)
+    grown_split = split_dataset(parts[0] + parts[1] + parts[2], 0.3)
+    assert clinic.run_epoch(*grown_split) == list_numbers(grown_split[1])

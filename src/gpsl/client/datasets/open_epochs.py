@@ -566,6 +566,7 @@ def _may_keep_dataset(data: EpochData, error: DatasetLoadError) -> bool:
     """
     return (
         isinstance(error.__cause__, ConfigurationError)
+        and count_corrections(data.labels_files) == data.correction_count
         and all(type(base) is ImageDataset for base in iterate_base_datasets(data.loader.dataset))
         and not any(file.is_missing() for file in data.labels_files)
         and any(file.is_invalid() for file in data.labels_files)

@@ -179,7 +179,8 @@ class SplitStore:
             earlier_run_keys=stored.earlier_run_keys and add_moved_keys(stored.earlier_run_keys, listing),
         )
         base = self._find_version(context) or self._begin_version(context, listing)
-        if listing.validation_reader and not base.history.kind:
+        is_first_listing = listing.validation_reader and not base.history.kind
+        if is_first_listing and not base.history.has_only_grown(listing.training):
             stored = replace(
                 stored, copied_keys=stored.copied_keys | self._find_source_copies(listing, context)
             )
