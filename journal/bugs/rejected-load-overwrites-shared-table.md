@@ -55,3 +55,6 @@ Labels are accepted column by column, and copied from several datasets if those 
 - After a continuation, a rejected correction does not reach the stored validation split. It has an `xfail` test.
 
 **Tests.** tests/client/test_label_changes.py and tests/client/test_repeated_load.py.
+
+**Two regressions of the guard.** An independent test found `transient_buffer_error_stalls_run` and `validation_resize_stalls_training`. The guard now blocks only the method that failed, and a `BufferError` counts only while the client holds a NumPy view.
+`test_buffer_error_blocks_only_its_method_and_only_if_the_client_has_a_view` shows both. A `load_validation_dataset` that resizes its array still fails its evaluations. It worked before the undo log, which must see that call.

@@ -1,5 +1,6 @@
 """A snapshot of a Task's variables leaves the Task usable."""
 
+import contextlib
 import io
 import mmap
 import sqlite3
@@ -12,7 +13,7 @@ import torch
 from torch.utils.data import ConcatDataset, Subset
 
 from gpsl.client.datasets import task_snapshot
-from gpsl.client.datasets.task_snapshot import MAX_ARRAY_BYTES, TaskSnapshots
+from gpsl.client.datasets.task_snapshot import MAX_ARRAY_BYTES, MAX_DEPTH, TaskSnapshots
 from gpsl.data.labels_file import hash_tables
 from gpsl.errors import DatasetLoadError
 from tests.client.test_label_changes import Clinic, Wrapper, load_images, split_randomly
@@ -280,3 +281,23 @@ def test_replaced_array_above_the_copy_limit_is_restored():
         task.table = np.ones(1, bool)
     snapshots.restore_snapshot(snapshot)
     assert len(task.table) == MAX_ARRAY_BYTES + 1
+
+
+@pytest.mark.parametrize("has_view", [False, True])
+def test_buffer_error_blocks_only_its_method_and_only_if_the_client_has_a_view(has_view):
+    class MappedTask:
+        pass
+
+    task, snapshots = MappedTask(), TaskSnapshots()
+    task.table = np.frombuffer(mmap.mmap(-1, 8), np.uint8) if has_view else np.zeros(8)
+    snapshot = snapshots.create_snapshot(task, MAX_DEPTH)
+    with pytest.raises(BufferError), snapshots.track_changes(task, MAX_DEPTH, is_reverted=False):
+        raise BufferError("cannot close exported pointers exist")
+    with snapshots.track_changes(task, MAX_DEPTH):
+        task.table = task.table[:]
+    assert snapshot.changed_keys
+    expectation = (
+        pytest.raises(RuntimeError, match="assign a new one") if has_view else contextlib.nullcontext()
+    )
+    with expectation, snapshots.track_changes(task, MAX_DEPTH, is_reverted=False):
+        pass
