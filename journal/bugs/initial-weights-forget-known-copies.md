@@ -6,7 +6,7 @@ Case `state_loss_after_initial_weights_validates_known_copies`, found by an inde
 
 **Cause.** A summary omits the run's `copied_keys`, because a state loss also loses the pixel digests. A run began without any, so its first summary admitted the copies.
 
-**Fix.** The first inventory with validation samples adds the `copied_keys` of the source runs, also after a move of their part. It adds only keys that it lists, so a removed copy has no effect. The keys change only the summary.
+**Fix.** If a training sample of the source runs is gone, the first inventory with validation samples adds the `copied_keys` of the source runs, also after a move of their part. It adds only keys that it lists, so a removed copy has no effect. The keys change only the summary.
 
 **Cost.** One more read of each source run's history. After a state loss, an inherited copy costs what the run's own do: the other samples of its bucket are skipped (24 of 35 were validated in the case), and no new sample is admitted.
 

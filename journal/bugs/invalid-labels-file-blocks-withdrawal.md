@@ -6,7 +6,7 @@ Case `invalid_labels_file_blocks_withdrawal`, found by an independent test of th
 
 **Cause.** Each change of the selected epoch repeats `load_dataset`, which raised although the dataset was in memory. The recheck took that for an outage.
 
-**Fix.** The epoch keeps its dataset, as after a rejected load, if the repeated load raises a `ConfigurationError`, one of its labels files is invalid, none is missing, and the dataset
+**Fix.** The epoch keeps its dataset, as after a rejected load, if the repeated load raises a `ConfigurationError`, one of its labels files is invalid, none is missing, none has a pending correction, and the dataset
 has only `ImageDataset`, `Subset` and `ConcatDataset` objects, without subclasses. The client restores the Task's variables, and raises the load's error if a probe differs.
 
 **Failed attempt.** The first fix kept any dataset whose probes were unchanged, also with a missing file. An independent test found two cases in which it dropped healthy samples.

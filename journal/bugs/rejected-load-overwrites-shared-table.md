@@ -31,9 +31,9 @@ Labels are accepted column by column, and copied from several datasets if those 
 | `snapshot_acts_with_constant_labels` | A load that opened one table twice looked like a change. | Equal digests count once. |
 | `snapshot_restores_closed_file` | A closed file was restored, so no sample was readable. | The restoration is undone if the last load's variables make more probes readable. Only the probes then guard a shared table. |
 | `snapshot_restores_closed_file_of_one_part` | One readable probe kept the restoration, and the run stalled. | The sets of readable probes are compared. |
-| `snapshot_makes_task_array_unresizable`, `closed_mmap_stalls_run_with_constant_labels` | `ndarray.resize` and `mmap.close` count the snapshot's reference, and the run stalls. Both work in 0.5.0. | Open. The attempts are below. |
+| `snapshot_makes_task_array_unresizable`, `closed_mmap_stalls_run_with_constant_labels` | `ndarray.resize` and `mmap.close` count the snapshot's reference, and the run stalls, or for `load_validation_dataset` the evaluations fail. Both work in 0.5.0. | Open. The attempts are below. |
 | `snapshot_retains_evicted_cache_entries` | 80 images of a cache of 20 were alive. | The snapshot became an undo log. It had held a copy of every container. |
-| `repeated_load_keeps_stale_table` | Samples trained with their neighbour's target: the call after a failed `resize` found a half-updated cache. | After that error, every dataset method of the Task's class fails with the cause, until the client restarts. Removing the immediate retry was not enough: with the client's ordinary retry, 191 of 360 targets were wrong. |
+| `repeated_load_keeps_stale_table` | Samples trained with their neighbour's target: the call after a failed `resize` found a half-updated cache. | After that error, every later call of that method of the Task's class fails with the cause, until the client restarts. Removing the immediate retry was not enough: with the client's ordinary retry, 191 of 360 targets were wrong. |
 | `restored_offsets_index_new_file` | Targets shifted. An earlier fix skipped a closed file, but restored its offsets. | A snapshot is restored whole, or not at all. |
 | `resize_of_task_attribute_stalls_run` | `resize` fails for an attribute of the Task, as in 0.5.0: the check for replaced attributes refers to it. | Open. |
 | `restored_array_loses_cached_samples`, `constant_array_displaces_table_from_snapshot` | Wrong targets and a stall, from keeping arrays by value. | That mechanism is removed. |

@@ -4,7 +4,8 @@ Two reviews of 0.5.0 listed the defects that its journal (J1 to J58) and its man
 The [README](../../README.md#known-issues) lists the open bugs. A file name without a directory is in `journal/bugs`; `b/` is that directory too, and `d/` is this one.
 
 **What kept failing.** Fixes that infer intent from the look of ids, from source code or from a few probes caused regressions, most of them twice. Those that gave silent wrong results were undone:
-the id proof, the use log for numbered files, column probes, the JPEG sign rule, tolerating bad sectors, restoring a dataset's counters, single-patient parts, split keys by id, and the float32 tolerance.
+the id proof, the use log for numbered files, column probes, the JPEG sign rule, tolerating bad sectors, restoring a dataset's counters, single-patient parts, split keys by id, the float32 tolerance,
+input probes of parts, the search of a method's callers, repeating a failed load, and keeping arrays by value.
 
 **900 clients.** A third of them restarted while each of two epochs opened, beside a leader kill, with a `departure_timeout_s` of 60 s. Three runs with stale windows and three with a store,
 at 3219e548, dropped no sample and passed their audits. Each three had equal batches, and the longest commit gap was 10.8 s.
@@ -74,7 +75,7 @@ at 3219e548, dropped no sample and passed their audits. Each three had equal bat
 | Aborted recording: unpacked list, BatchNorm updates | fixed earlier | The models `unpacked_features` and `switched_mode` in test_captured_step.py; journal/bugs/aborted-recording-corrupts-step.md |
 | 32-bit gradient words | fixed for runs that report `is_exact`; open for runs that round their activations | `test_small_column_of_a_gradient_keeps_the_precision_of_bfloat16` (one xfail); journal/bugs/exact-run-has-short-gradient-words.md. 64 bits for all would double the gradient upload of the settings that save traffic; that was not built. |
 | `lambda g: scaler.update(g)` counts as a log | fixed | test_shared_methods.py; journal/bugs/lambda-hook-counts-as-log.md |
-| `shared_helper_method_hides_schedule`, and values that the client half increments | fixed if an argument with a false default selects the write; open under another condition | test_shared_methods.py; journal/bugs/shared-method-hides-changed-value.md. `if step > self.step: self.step = step` has the form of a growing cache. xfail in tests/known_issues/test_trainer_limits.py |
+| `shared_helper_method_hides_schedule`, and values that the client half increments | fixed if a condition on arguments and flags selects every write; open under another condition | test_shared_methods.py; journal/bugs/shared-method-hides-changed-value.md. `if step > self.step: self.step = step` has the form of a growing cache. xfail in tests/known_issues/test_trainer_limits.py |
 | A builder's value around the cut | fixed for optimizers and schedulers, and for `build_server_model` on the client half's model; open if that builder has its own copy, runs the model or makes a strict export | `test_change_around_the_cut_by_the_server_builder_is_refused`; journal/bugs/builder-changes-code-before-cut.md has the reasons. xfails in test_trainer_limits.py |
 | J2, M8 | open; needs a feature | A computed name, a library or a file is beyond a search by names. Comparing the server-side loss between client and leader needs a new exchange. xfail for a computed name in test_client_limits.py |
 | J4, M9: a library's state that first changes after step 4 | open, after a failed attempt | A comparison of all modules' numbers, strings and container lengths took 52 ms for 20,000 values. A step that only logged, matched a pattern and saved a file changed `re._cache`, `linecache.cache` and `sys.modules`, so ordinary Tasks would pause. An extension's statics cannot be read at all. xfail `LibraryStateTask` |
@@ -188,17 +189,18 @@ at 3219e548, dropped no sample and passed their audits. Each three had equal bat
 | removal_of_added_row_rejects_corrections | fixed | `test_removal_of_an_added_row_does_not_reject_corrections` |
 | caching_wrapper_misses_corrections | fixed | journal/bugs/table-in-a-file-shifts-rare-targets.md; `test_caching_wrapper_keeps_its_samples_through_removed_rows`. A cache that hides the order of its rows is open (xfail). |
 | snapshot_restores_closed_file_of_one_part | fixed | journal/bugs/rejected-load-overwrites-shared-table.md; `test_closed_resource_of_one_part_is_not_restored`. Open if no probe reads the closed object: `test_closed_file_that_no_probe_reads_is_not_restored`. |
-| snapshot_makes_task_array_unresizable, closed_mmap_stalls_run_with_constant_labels, resize_of_task_attribute_stalls_run | open | The run stalls with the cause. Two fixes were undone: journal/bugs/rejected-load-overwrites-shared-table.md. README; xfail `test_load_can_resize_an_array_and_close_a_mapping` and `test_load_can_resize_an_attribute` |
+| snapshot_makes_task_array_unresizable, closed_mmap_stalls_run_with_constant_labels, resize_of_task_attribute_stalls_run | open | Training stalls with the cause, or for `load_validation_dataset` the evaluations fail. Two fixes were undone: journal/bugs/rejected-load-overwrites-shared-table.md. README; xfail `test_load_can_resize_an_array_and_close_a_mapping` and `test_load_can_resize_an_attribute` |
 | repeated_load_keeps_stale_table | fixed | No wrong target trains, but the run stalls as above. `test_no_load_follows_one_that_could_not_resize_an_array` |
+| transient_buffer_error_stalls_run, validation_resize_stalls_training | fixed | Only the method that has failed is blocked, and a `BufferError` counts only while the client has a view. `test_buffer_error_blocks_only_its_method_and_only_if_the_client_has_a_view` |
 | restored_array_loses_cached_samples, constant_array_displaces_table_from_snapshot | fixed | Arrays are no longer kept by value. `test_replaced_cache_keeps_its_later_entries_through_restorations`, `test_constant_array_does_not_displace_an_earlier_table` |
 | reverted_correction_ends_healthy_epoch | fixed | journal/bugs/table-in-a-file-shifts-rare-targets.md; `test_reverted_correction_of_a_table_that_is_indexed_by_path_keeps_the_epoch` |
 | added_row_reseeds_augmentation_of_open_epoch | fixed | journal/bugs/table-in-a-file-shifts-rare-targets.md; `test_added_row_keeps_the_seeds_of_private_generators` |
 | restored_offsets_index_new_file | fixed | `test_offsets_are_not_restored_without_their_file` |
 | snapshot_retains_evicted_cache_entries | fixed | `test_snapshot_does_not_retain_an_evicted_cache_entry`. A cache that a dataset method itself changes is still copied once for each open epoch. |
 | A table that no snapshot restores, such as a file | open | Fixed unless a split is redrawn. Then a shift is detected if the targets follow from `labels.csv`, and costs samples. journal/bugs/table-in-a-file-shifts-rare-targets.md; README; two xfail tests |
-| invalid_labels_file_blocks_withdrawal | fixed | For a plain `ImageDataset`. tests/client/test_invalid_labels_file.py; journal/bugs/invalid-labels-file-blocks-withdrawal.md |
-| failed_load_drops_healthy_samples, part_outage_withdraws_stored_rows | fixed | Regressions of that fix, which is now narrower. The same test file and journal file |
-| A missing CSV, or an invalid one with a Task's dataset class, stops withdrawals | open | Keeping those datasets dropped healthy samples. README; three xfail tests in the same file |
+| invalid_labels_file_blocks_withdrawal | fixed | For a plain `ImageDataset` without a pending correction. tests/client/test_invalid_labels_file.py; journal/bugs/invalid-labels-file-blocks-withdrawal.md |
+| failed_load_drops_healthy_samples, part_outage_withdraws_stored_rows, invalid_part_trains_former_labels_of_other_part | fixed | Regressions of that fix, which is now narrower. The same test file and journal file |
+| A missing CSV, or an invalid one with a Task's dataset class or beside a pending correction, stops withdrawals | open | Keeping those datasets dropped healthy samples, or trained former labels. README; three xfail tests in the same file show the first two |
 | A client that cannot load its dataset, as after a restart with an invalid CSV, compares no stored rows | needs a feature | It is an outage, which only the client's log names until a request fails. docs/reference/offline-clients.md; the same journal file |
 | repeated_export_postpones_corrections | fixed | tests/data/test_labels_file.py; journal/bugs/appended-rows-postpone-withdrawal.md |
 | A reused inode makes two renames look like a rewrite in place | inherent | Every second rename reused the inode, and `stat` has no field that distinguishes them. A removal then waits 30 s or 5 minutes, once; docs/reference/image-data.md. The inode's generation, which only some file systems report, was not tried. |
@@ -261,6 +263,7 @@ at 3219e548, dropped no sample and passed their audits. Each three had equal bat
 | Lead: `copied_keys` and `earlier_run_keys` are not mapped after a move | fixed | The same; `test_moved_copy_of_a_trained_image_is_skipped_after_a_state_loss`. `earlier_run_keys` has the same mapping, and no test of its own. |
 | `moved_images_admit_trained_samples_of_other_part` | fixed | The same, by mapping only histories and listings of images; `test_moved_images_admit_no_trained_sample_of_another_part` |
 | `state_loss_after_initial_weights_validates_known_copies` | fixed | initial-weights-forget-known-copies.md; `test_copy_that_a_source_run_has_found_is_skipped_after_a_state_loss` |
+| `inherited_copy_skips_new_images_after_state_loss` | fixed | The same, by inheriting copies only after a training sample is gone; `test_corrected_copy_of_a_source_run_skips_no_new_image_after_a_state_loss` |
 | `second_directory_redraws_split_of_first` | open | second-part-redraws-split-of-first.md. No rule keeps both present splits. Script, README line and xfail. |
 | `+` on the first part moves the samples of the later parts | inherent | growth-moves-samples-of-other-part.md. 0.5.0 moved those of the first part instead. README line and xfail. |
 | Three false sentences in docs/reference/validation.md | fixed | Insertion and reordering, nested parts, and wrappers of a caching subclass |
@@ -384,6 +387,7 @@ at 3219e548, dropped no sample and passed their audits. Each three had equal bat
 | A backup lacks the last revision of a window's substitutes | open | The leader reports a used window and its attempt, but no revision. bugs/restored-client-reports-false-use; xfail in the same file |
 | `has_fixed_order` disables the use log of a twice-interrupted inventory | open | The log would load every sample twice. bugs/resumed-inventory-trusts-stale-hashes; xfail in the same file |
 | An alias in a shared helper hides a schedule | open | bugs/shared-method-hides-changed-value; xfail in tests/known_issues/test_shared_value_limits.py |
+| `self.step = self.step` before an optional write hides a schedule | open | bugs/shared-method-hides-changed-value; README; no test yet |
 | Over 128 cached scratch buffers pause a run after a failover | open | One such buffer does too. bugs/cached-buffer-pauses-run; xfail in the same file |
 | `split_model` twice on one model with a non-persistent buffer | open | bugs/second-split-of-one-model-is-refused; xfail in the same file |
 | A damaged `accepted-losses` is never removed | ruled out | It may be the only record of its loss, and only causes a warning. `test_damaged_file_of_losses_is_kept_until_the_next_override` |
