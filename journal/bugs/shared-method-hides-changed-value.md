@@ -37,4 +37,4 @@ A local dict that only the logger reads equals a literal (`VariableRoundingLogge
 
 **Open.** An independent test found that a change through a local alias, as in `history = self.history; history.append(1 / self.step)`, hides the schedule, because the flow is by attribute names.
 No fix was tried. `xfail` in tests/known_issues/test_shared_value_limits.py.
-So does `self.step = self.step` before `if step is not None: self.step = step`, because only a name whose every write is optional is watched. It has no test yet.
+So does `self.step = self.step` before `if step is not None: self.step = step`, because only a name whose every write is optional is watched. It is an `xfail` in tests/known_issues/test_shared_value_limits.py.

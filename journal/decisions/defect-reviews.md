@@ -387,7 +387,7 @@ at 3219e548, dropped no sample and passed their audits. Each three had equal bat
 | A backup lacks the last revision of a window's substitutes | open | The leader reports a used window and its attempt, but no revision. bugs/restored-client-reports-false-use; xfail in the same file |
 | `has_fixed_order` disables the use log of a twice-interrupted inventory | open | The log would load every sample twice. bugs/resumed-inventory-trusts-stale-hashes; xfail in the same file |
 | An alias in a shared helper hides a schedule | open | bugs/shared-method-hides-changed-value; xfail in tests/known_issues/test_shared_value_limits.py |
-| `self.step = self.step` before an optional write hides a schedule | open | bugs/shared-method-hides-changed-value; README; no test yet |
+| `self.step = self.step` before an optional write hides a schedule | open | bugs/shared-method-hides-changed-value; xfail in tests/known_issues/test_shared_value_limits.py |
 | Over 128 cached scratch buffers pause a run after a failover | open | One such buffer does too. bugs/cached-buffer-pauses-run; xfail in the same file |
 | `split_model` twice on one model with a non-persistent buffer | open | bugs/second-split-of-one-model-is-refused; xfail in the same file |
 | A damaged `accepted-losses` is never removed | ruled out | It may be the only record of its loss, and only causes a warning. `test_damaged_file_of_losses_is_kept_until_the_next_override` |
@@ -397,3 +397,4 @@ at 3219e548, dropped no sample and passed their audits. Each three had equal bat
 | The lookup calls a superseded upload of a used sample unused | fixed | bugs/lookup-reports-superseded-upload-as-unused |
 | Two upgrade steps did not suit a paused run | the changelog is corrected; a patient column that is added during a run stays open | bugs/upgrade-steps-break-paused-run |
 | The case `unscaled_input_column` fails on an Intel host | ruled out | decisions/accuracy-case-noise |
+| A process pool hangs `gpsl client --check` | fixed | bugs/process-pool-hangs-command |

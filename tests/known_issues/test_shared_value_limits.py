@@ -83,3 +83,21 @@ def test_both_builders_may_split_one_model_with_a_non_persistent_buffer():
     run = split_tasks.SplitRun({}, task_name=f"{__name__}:RepeatedSplitTask")
     run.train_window(run.batches[:1])
     assert run.completed_steps == 1
+
+
+class SelfAssignedStep:
+    def __init__(self):
+        self.step = 0
+
+    def get_factor(self, step=None):
+        self.step = self.step
+        if step is not None:
+            self.step = step
+        return 1 + self.step
+
+
+@mark_open(pytest.fail.Exception)
+def test_schedule_that_a_shared_method_assigns_in_every_call_pauses_the_run(monkeypatch):
+    monkeypatch.setattr(shared_methods, "SelfAssignedStep", SelfAssignedStep, raising=False)
+    with pytest.raises(TrainerFailedError, match="training has changed"):
+        build_run(shared_methods.SharedMethodTask, schedule="SelfAssignedStep").train_windows()

@@ -1,0 +1,12 @@
+# A process pool could hang `gpsl client --check`
+
+Case `process_pool_stops_client`, whose set-up timed out once in a run of all cases. 0.5.0 has the same handler.
+
+**Symptom.** A Task used `with multiprocessing.Pool(4)` in `load_dataset`, and the check never ended. One worker had survived its SIGTERM, and waited for the pool's lock.
+
+**Cause.** The workers inherited the command's Python handler of SIGTERM. It runs only between bytecodes, so a signal just before a blocking call, or during the fork, has no effect.
+The [earlier fix](process-pool-stops-client.md) covered only a serving client.
+
+**Fix.** Every command registers that reset, so a forked worker has the default actions. It costs nothing. Of three loops of 400 pools inside the command's `main`, two hung before the fix, and none after it.
+
+**Test.** `test_forked_worker_inherits_no_signal_handler_of_the_command`.
