@@ -74,3 +74,21 @@ At 1cf064d2, in three more alternating runs:
 | Time for which the host withheld the cores | 61, 4, 1 s | 23, 83, 7 s |
 
 The medians are 12% more time, 21% fewer exact steps and 27% more CPU time, on a noisy host. That was not traced to a fix either.
+
+At 3a6bee22, in three more alternating runs on 32 cores. Each ran `benchmarks/measure.py` for 1,500 exact steps (16 clients, 533,328 samples, 3 replicas), then for the two epochs.
+Times are `train_seconds`, and the rate is `steady_steps_per_second`. CPU times include the start and the audit.
+
+| | e987dbab | With the fixes |
+| --- | --- | --- |
+| Reference epoch, seed 8102 | 119.6, 121.1, 99.2 s | 100.1, 110.6 s, not run |
+| Its CPU time | 1,069, 1,133, 979 s | 989, 1,122 s |
+| `workloads/availability.toml` | 81.5, 57.1, 48.6 s | 67.7, 47.3 s, stopped |
+| Its CPU time | 1,150, 1,034, 910 s | 1,199, 1,062 s |
+| Exact steps a second, 16 clients | 21.0, 34.1, 43.1 | 33.4, 32.4, 33.5 |
+| Their CPU time | 187, 153, 131 s | 168, 172, 162 s |
+| Time for which the host withheld the cores | 721, 295, 8 s | 123, 18, 15 s |
+
+The measurement's total time limit stopped the last run with the fixes, while it trained normally, after 88,064 of the 117,188 steps of `workloads/availability.toml`. All 16 completed workloads passed their audits, without a drop or a change of leader.
+
+The host's noise fell mostly on e987dbab, so the overlapping ranges do not show that the fixes are free. Against the only quiet run of e987dbab, the two quiet runs with the fixes made 22 and 25% fewer exact steps a second, with 24 and 31% more CPU time, which agrees with the runs at 1cf064d2.
+The complete one of them took 11% more time and 15% more CPU time for the reference epoch, and 3% less time and 17% more CPU time for `workloads/availability.toml`. These are comparisons of single runs, and none was traced to a fix.
