@@ -56,5 +56,8 @@ Labels are accepted column by column, and copied from several datasets if those 
 
 **Tests.** tests/client/test_label_changes.py and tests/client/test_repeated_load.py.
 
-**Two regressions of the guard.** An independent test found `transient_buffer_error_stalls_run` and `validation_resize_stalls_training`. The guard now blocks only the method that failed, and a `BufferError` counts only while the client holds a NumPy view.
-`test_buffer_error_blocks_only_its_method_and_only_if_the_client_has_a_view` shows both. A `load_validation_dataset` that resizes its array still fails its evaluations. It worked before the undo log, which must see that call.
+**Two open regressions of the guard.** An independent test found `transient_buffer_error_stalls_run` and `validation_resize_stalls_training`. Both Tasks trained at 853a9a61 and in 0.5.0, and now stall with an error.
+The first has the `xfail` `test_buffer_error_of_a_task_without_arrays_is_retried`. The second is the failing `resize` above, since the undo log must also see `load_validation_dataset`.
+
+**Failed attempt (45f0de99, undone).** It blocked only the method that had failed, and counted a `BufferError` only beside a copied NumPy view. Another independent test then trained 99 of 224 wrong targets with a view above 8 MiB,
+and 82 of 184 with a cache that both methods share. 853a9a61 trains those wrong targets too, so the guard stays. `test_buffer_error_blocks_the_other_dataset_method` covers both.

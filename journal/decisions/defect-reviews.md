@@ -189,9 +189,9 @@ at 3219e548, dropped no sample and passed their audits. Each three had equal bat
 | removal_of_added_row_rejects_corrections | fixed | `test_removal_of_an_added_row_does_not_reject_corrections` |
 | caching_wrapper_misses_corrections | fixed | journal/bugs/table-in-a-file-shifts-rare-targets.md; `test_caching_wrapper_keeps_its_samples_through_removed_rows`. A cache that hides the order of its rows is open (xfail). |
 | snapshot_restores_closed_file_of_one_part | fixed | journal/bugs/rejected-load-overwrites-shared-table.md; `test_closed_resource_of_one_part_is_not_restored`. Open if no probe reads the closed object: `test_closed_file_that_no_probe_reads_is_not_restored`. |
-| snapshot_makes_task_array_unresizable, closed_mmap_stalls_run_with_constant_labels, resize_of_task_attribute_stalls_run | open | Training stalls with the cause, or for `load_validation_dataset` the evaluations fail. Two fixes were undone: journal/bugs/rejected-load-overwrites-shared-table.md. README; xfail `test_load_can_resize_an_array_and_close_a_mapping` and `test_load_can_resize_an_attribute` |
+| snapshot_makes_task_array_unresizable, closed_mmap_stalls_run_with_constant_labels, resize_of_task_attribute_stalls_run | open | Training stalls with the cause. Two fixes were undone: journal/bugs/rejected-load-overwrites-shared-table.md. README; xfail `test_load_can_resize_an_array_and_close_a_mapping` and `test_load_can_resize_an_attribute` |
 | repeated_load_keeps_stale_table | fixed | No wrong target trains, but the run stalls as above. `test_no_load_follows_one_that_could_not_resize_an_array` |
-| transient_buffer_error_stalls_run, validation_resize_stalls_training | fixed | Only the method that has failed is blocked, and a `BufferError` counts only while the client has a view. `test_buffer_error_blocks_only_its_method_and_only_if_the_client_has_a_view` |
+| transient_buffer_error_stalls_run, validation_resize_stalls_training | open | A narrower guard let wrong targets train, and was undone. The same journal file; xfail `test_buffer_error_of_a_task_without_arrays_is_retried` |
 | restored_array_loses_cached_samples, constant_array_displaces_table_from_snapshot | fixed | Arrays are no longer kept by value. `test_replaced_cache_keeps_its_later_entries_through_restorations`, `test_constant_array_does_not_displace_an_earlier_table` |
 | reverted_correction_ends_healthy_epoch | fixed | journal/bugs/table-in-a-file-shifts-rare-targets.md; `test_reverted_correction_of_a_table_that_is_indexed_by_path_keeps_the_epoch` |
 | added_row_reseeds_augmentation_of_open_epoch | fixed | journal/bugs/table-in-a-file-shifts-rare-targets.md; `test_added_row_keeps_the_seeds_of_private_generators` |

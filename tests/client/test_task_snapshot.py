@@ -1,6 +1,5 @@
 """A snapshot of a Task's variables leaves the Task usable."""
 
-import contextlib
 import io
 import mmap
 import sqlite3
@@ -283,21 +282,25 @@ def test_replaced_array_above_the_copy_limit_is_restored():
     assert len(task.table) == MAX_ARRAY_BYTES + 1
 
 
-@pytest.mark.parametrize("has_view", [False, True])
-def test_buffer_error_blocks_only_its_method_and_only_if_the_client_has_a_view(has_view):
-    class MappedTask:
+def fail_with_buffer_error(is_reverted):
+    """Return a new Task and its snapshots, after a `BufferError` in one of its dataset methods."""
+    task, snapshots = type("MappedTask", (), {})(), TaskSnapshots()
+    with pytest.raises(BufferError), snapshots.track_changes(task, MAX_DEPTH, is_reverted):
+        raise BufferError("cannot close exported pointers exist")
+    return task, snapshots
+
+
+@pytest.mark.parametrize("is_reverted", [False, True])
+def test_buffer_error_blocks_the_other_dataset_method(is_reverted):
+    task, snapshots = fail_with_buffer_error(is_reverted)
+    later_call = snapshots.track_changes(task, MAX_DEPTH, not is_reverted)
+    with pytest.raises(RuntimeError, match="assign a new one"), later_call:
         pass
 
-    task, snapshots = MappedTask(), TaskSnapshots()
-    task.table = np.frombuffer(mmap.mmap(-1, 8), np.uint8) if has_view else np.zeros(8)
-    snapshot = snapshots.create_snapshot(task, MAX_DEPTH)
-    with pytest.raises(BufferError), snapshots.track_changes(task, MAX_DEPTH, is_reverted=False):
-        raise BufferError("cannot close exported pointers exist")
+
+@pytest.mark.xfail(strict=True, raises=RuntimeError, reason="the client's references may have caused it")
+def test_buffer_error_of_a_task_without_arrays_is_retried():
+    task, snapshots = fail_with_buffer_error(True)
     with snapshots.track_changes(task, MAX_DEPTH):
-        task.table = task.table[:]
-    assert snapshot.changed_keys
-    expectation = (
-        pytest.raises(RuntimeError, match="assign a new one") if has_view else contextlib.nullcontext()
-    )
-    with expectation, snapshots.track_changes(task, MAX_DEPTH, is_reverted=False):
-        pass
+        task.is_loaded = True
+    assert task.is_loaded

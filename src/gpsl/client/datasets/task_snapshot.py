@@ -25,8 +25,8 @@ MAX_ARRAY_BYTES = 8 * 2**20
 """For all arrays of one snapshot."""
 _MISSING = object()
 
-_buffer_errors = weakref.WeakKeyDictionary[type, dict[bool, str]]()
-"""By Task class, whose instances share the module variables of the failed call, and by `is_reverted`."""
+_buffer_errors = weakref.WeakKeyDictionary[type, str]()
+"""By Task class, because all its instances share the module variables that the failed call has left."""
 
 
 class _EntriesCopy:
@@ -197,16 +197,16 @@ class TaskSnapshots:
         """Without `is_reverted`, an entry is restored only if a load changes it too.
 
         The Task does not expect an error that the copies cause, so it may leave a cache half updated.
-        Every later call of that method therefore fails too.
+        Every call after such an error therefore fails too.
         """
-        if message := _buffer_errors.get(type(task), {}).get(is_reverted):
+        if message := _buffer_errors.get(type(task)):
             raise RuntimeError(message)
         copies = _VariableCopies(task, max_depth).copies if self._snapshots else {}
         try:
             yield
         except Exception as error:
-            if cause := _find_buffer_error(error, any(map(_is_array_view, copies.values()))):
-                _buffer_errors.setdefault(type(task), {})[is_reverted] = (
+            if cause := _find_buffer_error(error):
+                _buffer_errors[type(task)] = (
                     "a dataset method resized a NumPy array or closed an mmap that the client refers to; "
                     f"assign a new one instead, and restart the client ({type(cause).__name__}: {cause})"
                 )
@@ -233,17 +233,13 @@ class TaskSnapshots:
                     snapshot.changed_keys.setdefault(owner_id, set()).update(keys)
 
 
-def _is_array_view(copy: _EntriesCopy | _ArrayCopy) -> bool:
-    return isinstance(copy.owner, np.ndarray) and not copy.owner.flags.owndata
-
-
-def _find_buffer_error(error: BaseException | None, has_views: bool) -> BaseException | None:
+def _find_buffer_error(error: BaseException | None) -> BaseException | None:
     """Return the error of resizing or closing a referenced buffer, which the Task may have wrapped."""
-    if error is None or (has_views and isinstance(error, BufferError)):
+    if error is None or isinstance(error, BufferError):
         return error
     if type(error) is ValueError and "cannot resize an array" in str(error):
         return error
-    return _find_buffer_error(error.__context__, has_views)
+    return _find_buffer_error(error.__context__)
 
 
 def _iterate_item_pairs(former: Any, current: Any, max_depth: int) -> Iterator[tuple[Any, Any]]:
