@@ -397,4 +397,4 @@ at 3219e548, dropped no sample and passed their audits. Each three had equal bat
 | The lookup calls a superseded upload of a used sample unused | fixed | bugs/lookup-reports-superseded-upload-as-unused |
 | Two upgrade steps did not suit a paused run | the changelog is corrected; a patient column that is added during a run stays open | bugs/upgrade-steps-break-paused-run |
 | The case `unscaled_input_column` fails on an Intel host | ruled out | decisions/accuracy-case-noise |
-| A process pool hangs `gpsl client --check` | fixed | bugs/process-pool-hangs-command |
+| A process pool hangs `gpsl client --check` | open, after one failed attempt | bugs/process-pool-hangs-command |

@@ -1,7 +1,9 @@
-"""A worker that a Task forks in a command has the default action of SIGTERM."""
+"""A forked worker can miss a SIGTERM that a Python handler receives, and `Pool.terminate` then hangs."""
 
 import subprocess
 import sys
+
+import pytest
 
 PROGRAM = """
 import multiprocessing, signal, threading
@@ -28,5 +30,8 @@ main.main()
 """
 
 
+@pytest.mark.xfail(
+    strict=True, raises=subprocess.CalledProcessError, reason="only a serving client resets it"
+)
 def test_forked_worker_inherits_no_signal_handler_of_the_command():
     subprocess.run([sys.executable, "-c", PROGRAM], check=True)

@@ -26,7 +26,6 @@ from gpsl.errors import GpslError
 from gpsl.hash_seed import restart_with_fixed_hash_seed
 from gpsl.logs import isolate_loggers
 from gpsl.release import RELEASE
-from gpsl.stop_signals import register_signal_reset
 from gpsl.working_directory import pin_start_directory
 
 app = typer.Typer(
@@ -112,7 +111,6 @@ def main() -> None:
         restart_with_fixed_hash_seed()
     # Unlike the default action, this runs the handlers that delete partial output, such as private keys.
     signal.signal(signal.SIGTERM, lambda signal_number, _: sys.exit(128 + signal_number))
-    register_signal_reset()
     isolate_loggers()
     try:
         app()

@@ -24,7 +24,7 @@ from gpsl.client.connection.runner import ClientConfig, ClientRunner, ComputeRes
 from gpsl.client.package_store import PackageStore
 from gpsl.client.policy import PolicyError
 from gpsl.client.records import read_client_names
-from gpsl.client.restart import RestartState, restart_process
+from gpsl.client.restart import STOP_SIGNALS, RestartState, restart_process
 from gpsl.client.task_scope import call_task_code
 from gpsl.deployment.packages.signing import compute_package_id
 from gpsl.errors import ConfigurationError, GpslError, TaskError
@@ -37,7 +37,6 @@ from gpsl.protocol.process_ids import create_process_id
 from gpsl.release import RELEASE
 from gpsl.sampling.permutation import INDEX_DTYPE
 from gpsl.settings import RunSettings
-from gpsl.stop_signals import STOP_SIGNALS, register_signal_reset
 from gpsl.storage.files import create_directory, lock_directory
 from gpsl.transport.bandwidth import BandwidthLimiter
 from gpsl.transport.dialing import Connector
@@ -238,7 +237,11 @@ async def serve_client(config: ClientConfig, process: ProcessContext, expires_at
     stopped = asyncio.Event()
     for signal_number in STOP_SIGNALS:
         asyncio.get_running_loop().add_signal_handler(signal_number, stopped.set)
-    register_signal_reset()
+    os.register_at_fork(
+        before=lambda: signal.pthread_sigmask(signal.SIG_BLOCK, STOP_SIGNALS),
+        after_in_parent=lambda: signal.pthread_sigmask(signal.SIG_UNBLOCK, STOP_SIGNALS),
+        after_in_child=_reset_signal_handlers,
+    )
     with ExitStack() as stack:
         lock_descriptor = _lock_state_directory(config, process, stack)
         runner = _start_runner(config, process, stack)
@@ -294,6 +297,14 @@ def _describe_unconfirmed_leave(protocol: ClientProtocol) -> str:
             f"`gpsl run resume --pause-at {step}`"
         )
     return "the leader did not confirm it" if protocol.announcement else "no leader announced a run"
+
+
+def _reset_signal_handlers() -> None:
+    """A Task's forked worker would otherwise pass its own signals to the client's event loop."""
+    signal.set_wakeup_fd(-1)
+    for signal_number in STOP_SIGNALS:
+        signal.signal(signal_number, signal.SIG_DFL)
+    signal.pthread_sigmask(signal.SIG_UNBLOCK, STOP_SIGNALS)
 
 
 async def _report_expiry(expires_at: datetime) -> None:

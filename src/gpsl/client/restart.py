@@ -15,9 +15,9 @@ import msgspec
 from gpsl.errors import GpslError
 from gpsl.hash_seed import PROCESS_NAME_PATH
 from gpsl.processes import release_process_resources
-from gpsl.stop_signals import STOP_SIGNALS
 from gpsl.working_directory import get_start_directory
 
+STOP_SIGNALS = signal.SIGTERM, signal.SIGINT
 _STATE_VARIABLE = "GPSL_CLIENT_RESTART_STATE"
 
 
