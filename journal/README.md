@@ -135,6 +135,7 @@ figures can be out of date. The [manual](../docs/README.md) describes the presen
 - [Tests that earlier fixes had weakened](decisions/weakened-tests.md)
 - [The state of the reviews' defects, the leads and the later finds in 0.6.0](decisions/defect-reviews.md)
 - [An accuracy case that fails by chance on some CPUs](decisions/accuracy-case-noise.md)
+- [The last checks of 0.6.0](decisions/release-checks.md)
 - [The history check of 0.5.0](decisions/history-check.md)
 - [A window has one state machine](decisions/window-state-machine.md)
 - [Rewriting the manual, and trying it as a new user](decisions/manual.md)
