@@ -50,6 +50,7 @@ figures can be out of date. The [manual](../docs/README.md) describes the presen
 
 ## Speed and memory
 
+- [Where 0.6.0 stands: the table before the changes](decisions/baseline-0.6.0.md)
 - [Where the reference epoch's time goes](decisions/where-the-time-goes.md)
 - [The reference epoch: baseline, profile, and why it takes about 300 s](decisions/reference-epoch.md)
 - [The synchronous step: 5 times Flower, not 10](decisions/synchronous-step.md)
