@@ -276,14 +276,14 @@ def train_model(monkeypatch, is_captured, build_model, change=None, build_optimi
     gradients, replayed_count = [], 0
     for step, batch in enumerate(batches):
         if change and step == CHANGE_STEP:
-            assert trainer._passes[True].is_replaying == is_captured
+            assert trainer._executor._passes[True].is_replaying == is_captured
             change(model)
         list(
             trainer.train_window(
                 step, step, *map(encode_tensor, batch), gradients.append if has_gradients else None
             )
         )
-        replayed_count += trainer._passes[has_gradients].is_replaying
+        replayed_count += trainer._executor._passes[has_gradients].is_replaying
     tensors = [*model.state_dict().values(), torch.get_rng_state()]
     return [*map(bytes, gradients), *(bytes(encode_tensor(tensor)) for tensor in tensors)], replayed_count
 

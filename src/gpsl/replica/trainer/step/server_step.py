@@ -1,6 +1,5 @@
-"""The server-side steps of a window: forward pass, loss, backward pass, optimizer and scheduler."""
+"""The server-side steps of a window: their rows, seeds and scheduler. A `StepExecutor` runs each step."""
 
-import contextlib
 import functools
 import math
 import time
@@ -10,20 +9,14 @@ from typing import NamedTuple
 import numpy as np
 import torch
 
-from gpsl.errors import DivergenceError, TaskError
+from gpsl.errors import DivergenceError
 from gpsl.ledger.layout import Layout
-from gpsl.model.precision import select_precision
 from gpsl.model.randomness import derive_seed, seed_generators, seed_torch
 from gpsl.model.tensors import decode_rows, get_torch_dtype
-from gpsl.replica.trainer.cpu.captured_step import CapturedPass, EagerPass, PassResult
-from gpsl.replica.trainer.cpu.fused_step import ReplayedStep, step_optimizer
-from gpsl.replica.trainer.cpu.scheduler_guard import SchedulerGuard
-from gpsl.replica.trainer.stale_update.loss_curvature import (
-    HookDetector,
-    LossCurvature,
-    measure_loss_curvature,
-)
+from gpsl.replica.trainer.stale_update.loss_curvature import LossCurvature
 from gpsl.replica.trainer.state.halves import SplitModel
+from gpsl.replica.trainer.step.executor import StepExecutor
+from gpsl.replica.trainer.step.local_executor import LocalExecutor
 from gpsl.replica.trainer.step.row_transfers import CudaRowTransfers, RowSource, RowTransfers
 from gpsl.replica.trainer.step.threaded_transfers import ThreadedRowTransfers, needs_threads
 from gpsl.settings import TrainingSettings
@@ -57,10 +50,7 @@ class ServerTrainer:
     def __init__(
         self, model: SplitModel, training: TrainingSettings, layout: Layout, device: torch.device
     ) -> None:
-        self._server = server = model.server
-        self._parameters = list(server.model.parameters())
-        """Includes the frozen ones, which a step may unfreeze."""
-        self._compute_loss = model.task.compute_loss
+        self._server = model.server
         self._training = training
         self._layout = layout
         self._device = device
@@ -72,17 +62,7 @@ class ServerTrainer:
             and not training.channels_last
         )
         """Whether dequantized rows, which are a new tensor, are in the server model's input format."""
-        self._replayed_step = ReplayedStep(server.optimizer) if server.optimizer else None
-        self._scheduler_guard: SchedulerGuard | None = None
-        self._passes = {
-            needs_input_gradient: CapturedPass(
-                functools.partial(self._run_eager_pass, needs_input_gradient),
-                self._prepare_batch,
-                (server.model, self._compute_loss),
-                self._parameters,
-            )
-            for needs_input_gradient in (False, True)
-        }
+        self._executor: StepExecutor = LocalExecutor(model, training, device, self._prepare_batch)
 
     def train_window(
         self,
@@ -129,7 +109,6 @@ class ServerTrainer:
         self._are_batches_allocated = transfers.allocates_batches or self._accepts_dequantized_rows
         # Reading a loss would wait for the device.
         losses = torch.empty(batches.step_count, dtype=torch.float64, device=device)
-        captured_pass = self._passes[batches.needs_gradients]
         seed_generators(device, training.seed, "server window", window)
         first_seed = derive_seed(training.seed, "server step") + completed_steps
         step = 0
@@ -142,14 +121,14 @@ class ServerTrainer:
                 continue
             rows = transfers.read_activations(step)
             seed_torch(device, first_seed + step)
+            is_measured = measures_curvature and batches.needs_gradients and step == batches.step_count - 1
             with transfers.overlap_pass(step), self._server.watch_rates("compute_loss or the server model"):
-                labels = batches.read_labels(step)
-                if measures_curvature and batches.needs_gradients and step == batches.step_count - 1:
-                    losses[step], input_gradient = self._run_eager_pass(
-                        True, *self._prepare_batch(rows, labels), curvatures.append
-                    )
-                else:
-                    losses[step], input_gradient = captured_pass.run_pass(rows, labels)
+                losses[step], input_gradient = self._executor.run_pass(
+                    rows,
+                    batches.read_labels(step),
+                    batches.needs_gradients,
+                    curvatures.append if is_measured else None,
+                )
             has_activation_gradient |= input_gradient is not None
             self._write_gradients(batches, step, input_gradient)
             del rows, input_gradient  # Gradients that nothing else refers to can be written later.
@@ -158,7 +137,7 @@ class ServerTrainer:
             else:
                 loss_values = _read_losses(losses, completed_steps)
                 batches.on_gradients()
-            self._update_weights(captured_pass.is_replaying)
+            self._executor.update_weights(batches.needs_gradients)
             self._server.advance_scheduler(1)
             step += 1
         return StepResults(loss_values, curvatures[-1], has_activation_gradient)
@@ -166,7 +145,9 @@ class ServerTrainer:
     def _run_burst(self, batches: WindowBatches, first_step: int, first_seed: int) -> list[float]:
         """Run steps before the window's last one, if they can be replayed unchecked. Return their losses."""
         server, transfers, losses = self._server, batches.rows, list[float]()
-        if not (run_pass := self._check_burst(batches)):
+        if batches.step_count < MIN_BURST_WINDOW_STEPS or type(transfers) is not RowTransfers:
+            return losses
+        if not (run_pass := self._executor.check_burst(batches.needs_gradients)):
             return losses
         deadline = time.perf_counter() + MAX_BURST_S
         with server.track_scheduler():
@@ -176,25 +157,11 @@ class ServerTrainer:
                 loss, input_gradient = run_pass(rows, batches.read_labels(step))
                 self._write_gradients(batches, step, input_gradient)
                 losses.append(loss.item())
-                self._update_weights(are_gradients_reused=True, is_checked=True)
+                self._executor.update_weights(batches.needs_gradients, is_checked=True)
                 server.step_scheduler()
                 if time.perf_counter() > deadline:
                     break
         return losses
-
-    def _check_burst(self, batches: WindowBatches) -> EagerPass | None:
-        """Return the replayed pass, if no step can change the result of any check."""
-        server, guard = self._server, self._scheduler_guard
-        if batches.step_count < MIN_BURST_WINDOW_STEPS or type(batches.rows) is not RowTransfers:
-            return None
-        if (guard and guard.is_refused) or not (self._replayed_step and self._replayed_step.is_current):
-            return None
-        if not (server.optimizer and (replay := self._passes[batches.needs_gradients].check_replay())):
-            return None
-        run_pass, pass_guard = replay
-        if not (guard and guard.pass_guard is pass_guard):
-            guard = self._scheduler_guard = SchedulerGuard(server.scheduler, server.optimizer, pass_guard)
-        return run_pass if guard.check_isolation() else None
 
     def _write_gradients(self, batches: WindowBatches, step: int, gradient: torch.Tensor | None) -> None:
         if gradient is not None:
@@ -222,42 +189,6 @@ class ServerTrainer:
             memory_format = _CHANNELS_LAST_FORMATS.get(len(shape), memory_format)
         dtype = get_torch_dtype(self._layout.compute_dtype)
         return torch.empty(shape, dtype=dtype, device=self._device, memory_format=memory_format)
-
-    def _run_eager_pass(
-        self,
-        needs_input_gradient: bool,
-        inputs: torch.Tensor,
-        labels: torch.Tensor,
-        on_curvature: Callable[[LossCurvature], None] | None = None,
-    ) -> PassResult:
-        server = self._server
-        for parameter in self._parameters:
-            parameter.grad = None
-        # Autograd forbids an in-place first layer on a leaf and on its views, but not on this alias.
-        alias = torch.ops.aten._unsafe_view(inputs.requires_grad_(needs_input_gradient), inputs.shape)
-        hook_detector = HookDetector() if on_curvature else None
-        with select_precision(self._training, self._device):
-            outputs = server.model(alias)
-            with hook_detector or contextlib.nullcontext():
-                loss = self._compute_loss(outputs, labels)
-        if not isinstance(loss, torch.Tensor) or loss.numel() != 1:
-            raise TaskError("compute_loss must return a tensor with one value, the mean over the batch")
-        if on_curvature and hook_detector and not hook_detector.has_hook:
-            on_curvature(measure_loss_curvature(loss, outputs))
-        if needs_input_gradient or server.parameters or loss.requires_grad:
-            loss.backward()
-        return PassResult(loss.detach(), inputs.grad)
-
-    def _update_weights(self, are_gradients_reused: bool, is_checked: bool = False) -> None:
-        server = self._server
-        server.clip_gradients()
-        is_stepped = are_gradients_reused and self._replayed_step and self._replayed_step.try_step(is_checked)
-        if server.optimizer and not is_stepped:
-            for parameter in self._parameters if are_gradients_reused else ():
-                if parameter.grad is not None:  # The optimizer may keep it in its state.
-                    parameter.grad = parameter.grad.clone()
-            with server.wrap_optimizer_step():
-                step_optimizer(server.optimizer)
 
 
 def _read_losses(losses: torch.Tensor, completed_steps: int) -> list[float]:
