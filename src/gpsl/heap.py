@@ -2,6 +2,7 @@
 
 import contextlib
 import ctypes
+import gc
 from collections.abc import Iterator
 
 _M_TRIM_THRESHOLD = -1
@@ -42,6 +43,14 @@ def map_large_allocations() -> Iterator[None]:
         yield
     finally:
         _set_allocator_option(_M_MMAP_MAX, 0)
+
+
+def release_freed_memory() -> None:
+    """Return what `retain_freed_memory` has kept so far, and what only garbage cycles hold, to the kernel."""
+    if _is_retaining:
+        gc.collect()
+        if trim_heap := getattr(ctypes.CDLL(None), "malloc_trim", None):
+            trim_heap(0)
 
 
 def share_heap_among_threads() -> None:

@@ -14,6 +14,7 @@ import numpy as np
 import torch
 
 from gpsl.errors import DivergenceError, TaskError
+from gpsl.heap import release_freed_memory
 from gpsl.model.gradients import split_gradients
 from gpsl.model.loading import describe_exception
 from gpsl.model.state.codec import Snapshot
@@ -172,6 +173,7 @@ class Trainer:
         self._engine.initialize_state(request.pipeline, request.total_steps, initial_weights)
         self._evaluator.set_trained_model(self._engine.model)
         schedule = self._engine.client_updater.get_schedule(0)
+        release_freed_memory()  # The previous instance of the Task is a garbage cycle.
         build_blobs = self._complete_state(self._begin_state())
         self._send(lambda: messages.Initialized(request.training_pass, *build_blobs(), schedule))
 
@@ -187,6 +189,7 @@ class Trainer:
         error = yield from check.run_check(self._engine.model)
         self.is_task_checked = error is None
         self._restore_state(self._restore_request)
+        release_freed_memory()
         return error
 
     def _train_window(self, request: messages.TrainWindow) -> Iterator[None]:

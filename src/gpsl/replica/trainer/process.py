@@ -74,6 +74,8 @@ def serve_trainer(config: messages.TrainerConfig, coordinator_socket: socket.soc
         progress.begin_operation("")
         request = requests.get()
         progress.begin_operation(type(request).__name__)
+        if builds_model := isinstance(request, messages.Prepare | messages.Initialize):
+            gc.unfreeze()  # The previous model becomes garbage.
         with directory:
             failure = None
             if isinstance(request, messages.Prepare) and config.packages:
@@ -82,7 +84,7 @@ def serve_trainer(config: messages.TrainerConfig, coordinator_socket: socket.soc
                 replies.put(failure)
             else:
                 trainer.handle_request(request)
-        if isinstance(request, messages.Prepare):
+        if builds_model:
             gc.freeze()
 
 

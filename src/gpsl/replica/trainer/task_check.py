@@ -16,6 +16,7 @@ import torch
 from msgspec.structs import replace
 
 from gpsl.errors import TaskError
+from gpsl.heap import release_freed_memory
 from gpsl.ledger.layout import Layout
 from gpsl.model.loading import convert_task_errors, describe_exception, load_task
 from gpsl.model.precision import select_precision
@@ -74,6 +75,7 @@ class TaskCheck:
         fails too, which has the better message.
         """
         initial_state = model.encode_state()
+        release_freed_memory()
         batch_size = self.settings.training.batch_size
         for row_count in sorted({min(ROW_COUNT, batch_size), batch_size}):
             losses: _Results = {}
@@ -97,6 +99,7 @@ class TaskCheck:
                         f"cannot be checked: {cause}; let several instances exist in one process"
                     )
                 continue
+            release_freed_memory()  # The reference model is a garbage cycle.
             with (
                 model.task_state.preserve_state_dict(),
                 model.preserve_shared_state(),
@@ -105,8 +108,11 @@ class TaskCheck:
                 restored = build_next_model(model, self.settings)
                 restored.task.pipeline = model.task.pipeline
                 actual = yield from self._train_from_state(restored, middle_state, row_count)
+                difference = _find_difference(actual, expected)
                 attributes = restored.list_attributes()
-            if difference := _find_difference(actual, expected):
+            del restored, middle_state, actual, expected
+            release_freed_memory()
+            if difference:
                 raise TaskError(
                     f"after a restore, {difference} differs from plain PyTorch, so a failover would change "
                     "the result; save what the steps change in Task.state_dict, let the two optimizers' "
@@ -198,10 +204,14 @@ class TaskCheck:
                 model.save_server_state(snapshot)
             self._step_client_half(model, step)
             for half in (model.client, server) if step == 0 else ():
-                _scale_unchanged_parameters(half, trees[half.name]["model"])
+                _scale_unchanged_parameters(half, trees.pop(half.name)["model"])
             self._created_values.record_attributes(model.list_attributes(), step + 1)
         results = dict(list(losses.items())[STEPS_BEFORE_RESTORE:])
-        return memoryview(snapshot.encode_state()), results | _copy_weights(model)
+        middle_state = memoryview(snapshot.encode_state())
+        del snapshot
+        release_freed_memory()
+        # The next instance may share a tensor with this one.
+        return middle_state, results | {name: x.clone() for name, x in _get_weights(model).items()}
 
     def _train_from_state(
         self, model: SplitModel, state: memoryview, row_count: int
@@ -210,6 +220,7 @@ class TaskCheck:
         trees, pipeline = decode_state(state), model.task.pipeline
         model.prepare_restore(trees, pipeline, self.total_steps, self.layout)
         model.load_state(trees)
+        del trees
         training = replace(self.settings.training, batch_size=row_count, channels_last=False)
         server_trainer, results = ServerTrainer(model, training, self.layout, self.device), {}
         for step in range(STEPS_BEFORE_RESTORE, STEP_COUNT):
@@ -224,7 +235,7 @@ class TaskCheck:
                 self._step_client_half(model, step)
         for step in range(STEPS_BEFORE_RESTORE, STEP_COUNT) if model.is_pipelined else ():
             self._step_client_half(model, step)
-        return results | _copy_weights(model)
+        return results | _get_weights(model)
 
     def _step_client_half(self, model: SplitModel, step: int) -> None:
         """A replica has no inputs, so the client-side optimizer gets random gradients."""
@@ -275,9 +286,9 @@ def _iterate_class_indices(labels: torch.Tensor) -> Iterator[torch.Tensor]:
                 yield labels.argmax(dimension)
 
 
-def _copy_weights(model: SplitModel) -> _Results:
+def _get_weights(model: SplitModel) -> _Results:
     return {
-        f"the {half.name}-side tensor {key!r}": tensor.cpu().to_dense().clone()
+        f"the {half.name}-side tensor {key!r}": tensor.cpu().to_dense()
         for half in (model.client, model.server)
         for key, tensor in get_state_tensors(half.model).items()
     }
