@@ -150,7 +150,7 @@ def test_log_continues_after_an_interrupted_write(tmp_path, suffix):
         request_rows(start_table_worker(tmp_path, numbers), allocation, range(50, 100))
 
 
-@pytest.mark.parametrize("kind", ["plain", "rare augmentation", "load_batch", "centered batch"])
+@pytest.mark.parametrize("kind", ["plain", "rare augmentation", "load_batch"])
 def test_sample_has_the_same_digest_in_a_large_chunk_as_alone(tmp_path, kind):
     class Samples(NumberedSamples):
         def __getitem__(self, index):
@@ -159,8 +159,7 @@ def test_sample_has_the_same_digest_in_a_large_chunk_as_alone(tmp_path, kind):
 
     class BatchSamples(Samples):
         def load_batch(self, indices):
-            inputs, labels = default_collate([self[index] for index in indices])
-            return inputs - (kind == "centered batch") * inputs.mean(), labels
+            return default_collate([self[index] for index in indices])
 
     dataset = (BatchSamples if "batch" in kind else Samples)([*range(50)] * 2)
     worker = start_worker(tmp_path, load_dataset=lambda _: dataset)

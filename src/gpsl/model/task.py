@@ -78,6 +78,13 @@ class Task(ABC):
         """
         return None
 
+    def transform_batch(self, activations: torch.Tensor, labels: torch.Tensor) -> tuple[torch.Tensor, Any]:
+        """Return the server model's inputs and `compute_loss`'s labels for one training batch, as for mixup.
+
+        It receives the whole batch on the server, and gradients flow through it to the client half.
+        """
+        return activations, labels
+
     def get_sample_ids(self, dataset: Dataset[Any]) -> Sequence[str] | None:
         """Return a unique, stable id for each sample, or None to identify samples by index.
 

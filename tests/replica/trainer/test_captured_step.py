@@ -267,7 +267,7 @@ def train_model(monkeypatch, is_captured, build_model, change=None, build_optimi
         watch_rates=contextlib.nullcontext,
         wrap_optimizer_step=contextlib.nullcontext,
     )
-    task = types.SimpleNamespace(compute_loss=functional.cross_entropy)
+    task = types.SimpleNamespace(compute_loss=functional.cross_entropy, transform_batch=None)
     split_model = types.SimpleNamespace(client=server, server=server, task=task)
     trainer = ServerTrainer(split_model, TrainingSettings(BATCH_SIZE), LAYOUT, torch.device("cpu"))
     batches = [

@@ -31,7 +31,9 @@ def train_window(activation_dtype, gradient_dtype, channels_last):
         wrap_optimizer_step=contextlib.nullcontext,
     )
     halves = SimpleNamespace(
-        client=server, server=server, task=SimpleNamespace(compute_loss=nn.functional.cross_entropy)
+        client=server,
+        server=server,
+        task=SimpleNamespace(compute_loss=nn.functional.cross_entropy, transform_batch=None),
     )
     layout = Layout(RowType(activation_dtype, SHAPE), RowType("int64", ()), "float32", gradient_dtype)
     training = TrainingSettings(BATCH_SIZE, channels_last=channels_last)

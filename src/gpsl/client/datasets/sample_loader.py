@@ -12,6 +12,7 @@ import torch
 from torch.utils._pytree import tree_leaves
 from torch.utils.data import Dataset, TensorDataset
 
+from gpsl.client.datasets.batch_mixing import check_batch_mixing
 from gpsl.client.datasets.dataset_layers import iterate_base_datasets
 from gpsl.client.datasets.row_reader import RowReader
 from gpsl.client.datasets.sample_errors import describe_kind, find_host_error
@@ -78,6 +79,7 @@ class SampleLoader(RowReader):
                 self.layout = engine.measure_layout(inputs, labels)
                 if not engine.is_model_checked:
                     self._check_weight_independence(np.array([row, row]))
+                    check_batch_mixing(self, row)
                     self._check_model(row, inputs)
             row_bytes = max(sum(map(len, _encode_tensors(inputs))) // 2, self.layout.activation.row_bytes)
             self._check_repeatability(np.full(min(max(CHUNK_BYTES // row_bytes, 2), PROBE_ROW_COUNT), row))

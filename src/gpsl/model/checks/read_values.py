@@ -44,7 +44,13 @@ _SCALAR_TYPES = (bool, int, float, str, types.NoneType, np.generic, enum.Enum, t
 _VALUE_TYPES = (*_SCALAR_TYPES, bytes, complex, range, slice, torch.device)
 _CONTAINER_TYPES = (dict, list, tuple, set, frozenset, deque)
 _ARRAY_TYPES = (torch.Tensor, np.ndarray, bytearray)
-_STEP_METHOD_NAMES = ("compute_loss", "build_optimizer", "build_client_optimizer", "build_scheduler")
+_STEP_METHOD_NAMES = (
+    "transform_batch",
+    "compute_loss",
+    "build_optimizer",
+    "build_client_optimizer",
+    "build_scheduler",
+)
 _GRADIENT_HOOK_NAMES = ("_backward_hooks", "_post_accumulate_grad_hooks")
 
 

@@ -24,6 +24,7 @@ from gpsl.model.state.namespaces import ObjectAttributes
 _ENTRY_NAMES = frozenset(
     {"__call__", "__next__", "forward", "backward", "step", "compute_loss", "build_scheduler", "get_lr"}
     | {"build_optimizer", "build_client_optimizer"}  # Their nested functions are the step hooks.
+    | {"transform_batch"}
 )
 _CONSTANT_TYPES = (int, float, str, bytes, types.NoneType, type, types.ModuleType)
 _TRAVERSED_TYPES = (

@@ -18,6 +18,7 @@ from msgspec.structs import replace
 from gpsl.errors import TaskError
 from gpsl.heap import release_freed_memory
 from gpsl.ledger.layout import Layout
+from gpsl.model.batch_transform import apply_batch_transform, get_batch_transform
 from gpsl.model.loading import convert_task_errors, describe_exception, load_task
 from gpsl.model.precision import select_precision
 from gpsl.model.randomness import derive_seed, seed_generators, seed_torch
@@ -186,9 +187,10 @@ class TaskCheck:
             inputs = self._decode_inputs(activations).requires_grad_()
             server.model.zero_grad()
             model.client.model.zero_grad()
+            label_rows = decode_rows(labels, self.layout.label).to(device)
+            batch = apply_batch_transform(get_batch_transform(model.task), inputs.clone(), label_rows)
             with select_precision(self.settings.training, device):
-                outputs = server.model(inputs.clone())
-                loss = model.task.compute_loss(outputs, decode_rows(labels, self.layout.label).to(device))
+                loss = model.task.compute_loss(server.model(batch[0]), batch[1])
             loss.backward()
             gradient_guard.check_gradients()
             if not loss.isfinite():

@@ -8,6 +8,7 @@ from typing import Any
 import torch
 
 from gpsl.errors import TaskError
+from gpsl.model.batch_transform import apply_batch_transform, get_batch_transform
 from gpsl.model.precision import select_precision
 from gpsl.replica.trainer.cpu.captured_step import EagerPass, PassResult
 from gpsl.replica.trainer.cpu.fused_step import step_optimizer
@@ -41,6 +42,7 @@ class StepExecutor(ABC):
         self._parameters = list(model.server.model.parameters())
         """Includes the frozen ones, which a step may unfreeze."""
         self._compute_loss = model.task.compute_loss
+        self._transform = get_batch_transform(model.task)
         self._training = training
         self._prepare_batch = prepare_batch
 
@@ -78,6 +80,7 @@ class StepExecutor(ABC):
             parameter.grad = None
         # Autograd forbids an in-place first layer on a leaf and on its views, but not on this alias.
         alias = torch.ops.aten._unsafe_view(inputs.requires_grad_(needs_input_gradient), inputs.shape)
+        alias, labels = apply_batch_transform(self._transform, alias, labels)
         hook_detector = HookDetector() if on_curvature else None
         with select_precision(self._training, self._device):
             outputs = self._run_model(alias)

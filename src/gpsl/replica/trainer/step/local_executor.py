@@ -28,7 +28,7 @@ class LocalExecutor(StepExecutor):
             needs_input_gradient: CapturedPass(
                 functools.partial(self._run_eager_pass, needs_input_gradient),
                 prepare_batch,
-                (model.server.model, self._compute_loss),
+                (model.server.model, self._compute_loss, self._transform),
                 self._parameters,
             )
             for needs_input_gradient in (False, True)
