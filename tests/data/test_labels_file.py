@@ -54,7 +54,7 @@ def test_rows_are_removed_and_restored_at_their_indices(tmp_path, rows, copy_dat
 @pytest.mark.parametrize("new_rows", [None, [["image-000.png", "maybe", 0]]])
 def test_missing_or_invalid_file_changes_nothing(tmp_path, rows, new_rows):
     dataset = ImageDataset(tmp_path, CLASSES)
-    replace_labels(tmp_path, new_rows) if new_rows else (tmp_path / "labels.csv").unlink()
+    replace_labels(tmp_path, new_rows) if new_rows else (tmp_path / "labels.csv").rename(tmp_path / "moved")
     assert list_labels(dataset) == [0] * 4
     replace_labels(tmp_path, rows[1:])
     assert list_labels(dataset) == [None, 0, 0, 0]
@@ -97,10 +97,23 @@ def test_row_is_removed_after_the_task_has_rewritten_its_path(tmp_path, rows, cs
 
 
 def rewrite_labels(directory, rows, age_s):
-    """Another process rewrites `labels.csv` in place."""
+    """Another process rewrites `labels.csv` in place, which the client has first observed `age_s` ago."""
     write_labels(directory / "labels.tmp", rows)
     subprocess.run(["cp", "labels.tmp", "labels.csv"], cwd=directory, check=True)
-    os.utime(directory / "labels.csv", (time.time() - age_s,) * 2)
+    monitor = file_writes.get_write_monitor(directory / "labels.csv")
+    monitor.measure_age_s()
+    monitor._changed_at -= age_s
+
+
+@pytest.mark.parametrize("clock_offset_s", [-600, 600])
+def test_file_servers_clock_does_not_change_the_wait(tmp_path, rows, monkeypatch, clock_offset_s):
+    dataset = ImageDataset(tmp_path, CLASSES)
+    rewrite_labels(tmp_path, rows[:1], 0)
+    os.utime(tmp_path / "labels.csv", (time.time() + clock_offset_s,) * 2)
+    assert list_labels(dataset) == [0] * 4
+    monkeypatch.setattr(labels_file, "time", mock.Mock(monotonic=lambda: time.monotonic() + 300))
+    monkeypatch.setattr(labels_file, "_updates_allowed_at", 0.0)
+    assert list_labels(dataset) == [0, None, None, None]
 
 
 @pytest.mark.parametrize(

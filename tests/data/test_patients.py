@@ -5,6 +5,7 @@ from unittest.mock import MagicMock, Mock
 import numpy as np
 import pytest
 import torch
+from pydicom import uid
 from torch.utils.data import ConcatDataset, Subset, TensorDataset
 
 from gpsl import split_dataset
@@ -165,6 +166,36 @@ def test_patient_id_is_found_wherever_the_first_read_ends(tmp_path):
     assert set(dicom_patients.read_dicom_patients(tmp_path, list(map(str, sizes)))) == {
         "a-long-patient-identifier-1"
     }
+
+
+@pytest.mark.parametrize("padding_bytes", [0, 100_000])
+def test_patient_id_of_a_large_deflated_file_is_found(tmp_path, monkeypatch, padding_bytes):
+    monkeypatch.setattr(dicom_patients, "HEADER_BYTE_COUNTS", (2**12, 2**16))
+    dataset = build_dicom(np.random.default_rng(0).integers(0, 256, (512, 512), np.uint8), PatientID="P7")
+    dataset.add_new(0x00091001, "OB", bytes(padding_bytes))
+    dataset.file_meta.TransferSyntaxUID = uid.DeflatedExplicitVRLittleEndian
+    (tmp_path / "image").write_bytes(encode_dicom(dataset))
+    assert dicom_patients.read_dicom_patients(tmp_path, ["image"]) == ["p7"]
+
+
+@pytest.mark.parametrize(
+    "path_format",
+    ["train/patient{:05}/study{}/view.jpg", "Sub-{}_ses-{}.png", "p10/p1000{:04}/s{}/1.jpg", "PAT_{}/{}.png"],
+)
+def test_patient_that_only_the_path_names_stays_on_one_side(tmp_path, caplog, path_format):
+    patient_by_path = {path_format.format(index // 4, index % 4): index // 4 for index in range(160)}
+    dataset = load_images(tmp_path, [(path, 0) for path in patient_by_path], "age")
+    training, validation = (
+        set(map(patient_by_path.get, find_sample_ids(part))) for part in split_dataset(dataset, 0.3)
+    )
+    assert training and validation and training.isdisjoint(validation) and not caplog.text
+
+
+@pytest.mark.parametrize(("path_format", "has_warning"), [("{}/{}.png", True), ("script{}-{}.png", False)])
+def test_directories_without_patients_are_a_warning(tmp_path, caplog, path_format, has_warning):
+    rows = [(path_format.format(index // 4, index % 4), 0) for index in range(40)]
+    assert load_images(tmp_path, rows, "age").sample_groups is None
+    assert ("its images are in 10 directories" in caplog.text) == has_warning
 
 
 def test_unreadable_file_keeps_its_patient_and_an_error_of_the_host_is_raised(tmp_path, monkeypatch):

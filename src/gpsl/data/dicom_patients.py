@@ -4,6 +4,7 @@ import contextlib
 import contextvars
 import io
 import os
+import zlib
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -99,8 +100,6 @@ def _read_patient(path: str) -> str | None:
 
 
 def _parse_file(path: str) -> str | None:
-    from pydicom.filereader import read_partial
-
     with open(path, "rb") as file:
         _incomplete_paths.discard(path)
         header = b""
@@ -109,14 +108,24 @@ def _parse_file(path: str) -> str | None:
             if header.startswith(_OTHER_SIGNATURES) and header[128:132] != b"DICM":
                 return None
             with contextlib.suppress(Exception):  # pydicom raises many types for a truncated or corrupt file.
-                stream = io.BytesIO(header)
-                dataset = read_partial(stream, lambda tag, *_: tag > _PATIENT_ID_TAG, force=True)
-                patient = normalize_group(dataset.get("PatientID"))
-                if stream.tell() < len(header) - 16 or (
-                    patient and len(header) < byte_count
-                ):  # Not truncated
+                patient, is_complete = _parse_header(header)
+                if is_complete or (patient and len(header) < byte_count):
                     return patient
             if len(header) < byte_count:
                 break
     _incomplete_paths.add(path)
     return None
+
+
+def _parse_header(header: bytes) -> tuple[str | None, bool]:
+    """Return the patient, and whether `header` continues after it. pydicom inflates only whole files."""
+    from pydicom import filereader, uid
+
+    if uid.DeflatedExplicitVRLittleEndian.encode() in header:
+        filereader.read_preamble(stream := io.BytesIO(header), force=True)
+        file_meta = filereader.read_dataset(stream, False, True, stop_when=lambda tag, *_: tag.group != 2)
+        if file_meta.get("TransferSyntaxUID") == uid.DeflatedExplicitVRLittleEndian:
+            header = zlib.decompressobj(-zlib.MAX_WBITS).decompress(stream.read(), 16 * len(header))
+    stream = io.BytesIO(header)
+    dataset = filereader.read_partial(stream, lambda tag, *_: tag > _PATIENT_ID_TAG, force=True)
+    return normalize_group(dataset.get("PatientID")), stream.tell() < len(header) - 16

@@ -41,19 +41,26 @@ class FileVersion(NamedTuple):
 class WriteMonitor:
     def __init__(self, path: Path) -> None:
         self._path = path
-        self._version, self._observed_at = read_version(path), time.monotonic()
+        self._version, self._changed_at = read_version(path), time.monotonic()
+        if self._version:  # The modification time is in the future if a file server's clock is ahead.
+            self._changed_at -= max(0.0, time.time() - self._version.modified_at_ns / 1e9)
         self._last_read_version: FileVersion | None = None
         self._blocked_at = math.inf
         self._write_count = TASK_MODULES.get_write_count(path) - TASK_MODULES.has_recent_write(path)
         """The number of this process's writes before the last read. Its later ones are complete."""
 
     def measure_age_s(self) -> float:
-        """The modification time is in the future if a file server's clock is ahead."""
+        """Count from the first observation of a change, because a file server's clock may be behind.
+
+        A file that was renamed to the path is older by the time from its last write to that rename.
+        """
         if (version := read_version(self._path)) != self._version:
-            self._version, self._observed_at = version, time.monotonic()
-        if version is None:
-            return math.inf
-        return max(time.time() - version.modified_at_ns / 1e9, time.monotonic() - self._observed_at)
+            former, self._version, self._changed_at = self._version, version, time.monotonic()
+            if version and not (former and former.inode == version.inode):
+                with contextlib.suppress(OSError):
+                    status = self._path.stat()
+                    self._changed_at -= max(0.0, status.st_ctime - status.st_mtime)
+        return math.inf if version is None else time.monotonic() - self._changed_at
 
     def try_read(self, read: Callable[[], _Result]) -> tuple[_Result, FileVersion | None] | None:
         """Return None if the file is being written."""

@@ -1,9 +1,10 @@
-"""Finds each image's patient: in a column of the labels CSV, or else in its DICOM header."""
+"""Finds each image's patient: in a column of the labels CSV, or else in its DICOM header or its path."""
 
 import collections
 import decimal
 import functools
 import logging
+import posixpath
 import re
 import statistics
 from collections.abc import Sequence
@@ -24,6 +25,8 @@ MIN_PLACEHOLDER_IMAGES = 50
 """A value on this many images, and on over half of a file's, is a placeholder."""
 MIN_PLACEHOLDER_RATIO = 10
 """Between the images of a value that looks like no id, and those of the median patient."""
+MIN_PATIENT_DIRECTORIES = 10
+"""Fewer directories of images probably hold classes or exports."""
 
 _PERSON = "(patient|patienten|pat|pt|subject|subj|participant|person)"
 _IDENTIFIER = "(ids?|uid|uuid|identifier|number|nummer|num|no|nr|code|key|pseudonym|hash|mrn)"
@@ -31,6 +34,10 @@ _PATIENT_COLUMN = re.compile(
     rf"(anon(ymi[sz]ed|ymous)?|pseudo(nymi[sz]ed)?|deid|hashed|unique)?({_PERSON}{_IDENTIFIER}{{1,2}}|id{_PERSON}"
     r"|patients?|subject|participant|pid|empi|mrn|(medicalrecord|nhs)(number|no))(anon|hash(ed)?)?"
 )
+_PATIENT_IN_PATH = re.compile(
+    rf"(?<![a-z0-9])((?:{_PERSON}|sub)[-_ ]?(?:id|no|nr)?[-_ ]?\d+|p\d{{6,}})(?![a-z0-9])", re.IGNORECASE
+)
+"""As in `patient00001/study1/view1.jpg`, `sub-01_ses-2.png` and `p10/p10000032/s50414267/1.jpg`."""
 _AMBIGUOUS_COLUMNS = "subject", "participant"
 """These may instead hold a word, such as a body part."""
 _SIMILAR_COLUMN = re.compile(
@@ -81,7 +88,7 @@ class ImagePatients:
 
     @functools.cached_property
     def patient_by_path(self) -> dict[str, str | None]:
-        """Return an empty dictionary if there is no patient column, and no DICOM file names a patient."""
+        """Return an empty dictionary if there is no patient column, and no file or path names a patient."""
         cells = remove_placeholders(self._cells or [None] * len(self._paths))
         patient_by_path = dict(zip(self._paths, cells, strict=True))
         paths = [path for path, patient in patient_by_path.items() if patient is None]
@@ -98,8 +105,29 @@ class ImagePatients:
                 )
         if self._cells is None and not any(patient_by_path.values()):
             self._report_similar_column()
-            return {}
+            return self._find_patients_in_paths()
         return patient_by_path
+
+    def _find_patients_in_paths(self) -> dict[str, str | None]:
+        matches = map(_PATIENT_IN_PATH.search, self._paths)
+        patients = _remove_majority([match and normalize_group(match[1]) for match in matches])
+        if any(patients):
+            if count := patients.count(None):
+                source = f"{self._column.csv_path}: the patient in the path"
+                logger.warning("%s", _describe_unknown(source, count, len(patients)))
+            return dict(zip(self._paths, patients, strict=True))
+        if (
+            MIN_PATIENT_DIRECTORIES
+            <= (count := len(set(map(posixpath.dirname, self._paths))))
+            < len(patients)
+        ):
+            logger.warning(
+                "%s names no patients, but its images are in %d directories; if those are patients or "
+                "studies, add a column 'patient_id', or they can be in both training and validation",
+                self._column.csv_path,
+                count,
+            )
+        return {}
 
     def _check_cells(self, cells: Groups) -> None:
         rounded = {cell for cell in set(cells) if cell and _is_rounded(cell)}
