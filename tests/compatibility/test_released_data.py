@@ -30,7 +30,7 @@ from tests.training.tasks import CLASSES, FEATURES, build_task
 DIRECTORY = Path(__file__).parent
 UNFINISHED_RUNS = sorted(path.parent for path in DIRECTORY.glob("*/continued"))
 RELEASES = sorted(path.parents[1] for path in DIRECTORY.glob("*/output/summary.json"))
-NEWEST_RELEASE = "e987dbab"
+NEWEST_RELEASE = "e5df9183"
 CONTINUATION_TIMEOUT_S = 900
 SAMPLE_COUNTS = [41, 30, 12]
 PRESERVED_KEYS = ("run_id", "committed_steps", "borrowed_samples", "membership_events")
