@@ -4,7 +4,7 @@ BUILD_INPUTS := pyproject.toml $(wildcard src/gpsl/*/*.c src/gpsl/replica/traine
 # One test worker for every three cores, and at least three: an end-to-end test starts about ten processes, which mostly wait.
 WORKERS ?= $(shell $(PYTHON) -c "import os; print(max(3, min(12, len(os.sched_getaffinity(0)) // 3)))")
 
-.PHONY: install install-xray demo bytecode test test-slow test-all test-xray test-known-issues lint
+.PHONY: install install-xray demo bytecode test test-slow test-all test-xray test-known-issues test-wheel lint
 
 install: .venv/installed
 
@@ -43,6 +43,10 @@ test-known-issues: bytecode
 # One at a time: each of these clusters holds several copies of a full-size model.
 test-xray: install-xray
 	.venv-xray/bin/pytest -m timm
+
+# The development environment has every extra and the source tree, so it hides what a plain installation lacks.
+test-wheel:
+	PYTHON=$(PYTHON) .ci/check-wheel
 
 lint: install
 	$(BIN)/ruff check .

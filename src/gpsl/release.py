@@ -1,6 +1,6 @@
 """The release of gpsl, and the message with which one host refuses another's protocol."""
 
-RELEASE = "0.6.0"
+RELEASE = "0.7.0"
 FIRST_RELEASE = "0.1.0"
 """The release whose handshakes name no release."""
 

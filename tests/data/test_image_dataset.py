@@ -105,7 +105,7 @@ def test_missing_data_directory_names_the_option():
 def test_missing_extra_names_the_extra(monkeypatch):
     monkeypatch.setitem(sys.modules, "pydicom", None)
     for name in ("image_dataset", "image_files", "decoder_process", "image_decoding", "dicom_decoding"):
-        monkeypatch.delitem(sys.modules, f"gpsl.data.{name}")
+        monkeypatch.delitem(sys.modules, f"gpsl.data.{name}", raising=False)
     with pytest.raises(ConfigurationError, match=r"gpsl\[images\]"):
         gpsl.data.ImageDataset("images", ["Edema"])
 

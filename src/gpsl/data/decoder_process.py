@@ -21,7 +21,6 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from gpsl.data.image_decoding import configure_libraries, decode_image, read_image_file
 from gpsl.processes import Child, start_child
 
 DECODE_TIMEOUT_S = 60.0
@@ -139,6 +138,9 @@ def _start_decoder() -> Child:
 
 def serve_decoder(config: DecoderConfig, parent_socket: socket.socket) -> None:
     """Serve until the parent closes the socket."""
+    # Every client imports this module, so only the child may need the `images` extra.
+    from gpsl.data.image_decoding import configure_libraries, decode_image, read_image_file
+
     configure_libraries()
     with Connection(parent_socket.detach()) as connection, contextlib.suppress(EOFError):
         while True:

@@ -3,6 +3,7 @@
 import contextlib
 import copy
 import functools
+import importlib
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
 
@@ -58,6 +59,7 @@ class ImageDataset(Dataset[tuple[torch.Tensor, torch.Tensor]]):
         image_size: int | tuple[int, int] = 224,
         transform: Callable[[torch.Tensor], torch.Tensor] | None = None,
     ) -> None:
+        importlib.import_module("gpsl.data.image_decoding")  # The import names a missing `images` extra.
         if directory is None:
             raise ConfigurationError(
                 "ImageDataset has no directory; pass --data-dir to set `client.data_dir`"
