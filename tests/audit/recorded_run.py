@@ -9,6 +9,7 @@ import numpy as np
 from gpsl.audit.ledger_file import write_ledger
 from gpsl.audit.run import audit_run
 from gpsl.client.records import CHAIN_FILE_NAME, RECORDS_FORMAT_VERSION, RecordsHeader, SampleRecord
+from gpsl.client.validation_records import COMPLETE_MARKER_NAME
 from gpsl.consensus.interface import Entry
 from gpsl.ledger import commands
 from gpsl.ledger.chain import MAGIC
@@ -255,6 +256,7 @@ class RecordedRun:
             header = RecordsHeader(RECORDS_FORMAT_VERSION, name, self.training.batch_size)
             path = self.get_run_directory(directory, client) / "samples-000000"
             path.write_bytes(encode_records([header, *self.records[client]]))
+            path.with_name(COMPLETE_MARKER_NAME).touch()
 
     def audit(self, directory):
         self.write_files(directory)

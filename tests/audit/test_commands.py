@@ -142,7 +142,7 @@ def test_lookup_by_sample_id_reads_the_saved_list(tmp_path):
     run.chains[1] = run.links[:LINK_BYTES]
     run.write_files(tmp_path)
     outcome = look_up_sample(tmp_path, "image-07.png")
-    assert outcome.exit_code == 1 and "has not seen the commit" in outcome.output
+    assert outcome.exit_code == 3 and "has not seen the commit" in outcome.output
 
 
 def test_report_is_self_contained_and_keeps_user_text_as_text(tmp_path):

@@ -304,12 +304,27 @@ def test_progress_record_states_the_links_of_a_truncated_chain(tmp_path):
     assert (result.status, result.unverified_clients) == ("unverified", ["clinic-0"])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the ledger shows the later windows")
-def test_records_from_a_backup_make_the_use_unknown_before_the_client_connects(tmp_path):
+def test_denial_names_the_last_step_of_the_records(tmp_path):
     run = RecordedRun([32, 32], 8, window_steps=1).commit_windows(2)
     run.write_files(tmp_path)
     run.commit_windows()
-    assert "use is unknown" in look_up_unused_index(tmp_path)
+    assert f"the records end at step 2 of run {run.run_id.hex()}" in look_up_unused_index(tmp_path)
+
+
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_lookup_does_not_deny_the_use_of_a_substitute_that_a_backup_lacks(tmp_path, is_restored):
+    run = RecordedRun([500, 300, 200], 8).commit_windows(2)
+    run.load_window()
+    backup = list(run.records[0])
+    run.depart_client(2)
+    run.attempt -= 1  # The attempt continues.
+    run.commit_windows(1)
+    before, after = (np.frombuffer(record.indices, "<u4") for record in run.records[0][-2:])
+    run.records[0] = backup if is_restored else [*backup[:-1], run.records[0][-1]]
+    run.write_files(tmp_path)
+    open_announced_worker(tmp_path, run).record_past_use(wire.PastUse(run.cluster.find_last_uses(0)))
+    lookup = find_sample_uses(str(np.setdiff1d(after, before)[0]), tmp_path, tmp_path / "records/clinic-0")
+    assert (lookup.is_trained, "use is unknown" in format_lookup(lookup)) == (not is_restored, is_restored)
 
 
 def test_superseded_upload_of_the_last_epoch_is_not_reported_as_unused(tmp_path):

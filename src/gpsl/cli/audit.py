@@ -32,7 +32,7 @@ def run_audit(
     records: RecordsOption = None,
     run_id: RunIdOption = None,
     sample_id: Annotated[
-        str | None, typer.Option(help="At a client, find the steps that used this id or dataset index.")
+        str | None, typer.Option(help="At a client, find the uses of this id or dataset index.")
     ] = None,
     state_dir: Annotated[Path | None, typer.Option(help="With --sample-id, the client's state.")] = None,
     as_json: Annotated[bool, typer.Option("--json", help="Print the full result as JSON.")] = False,
@@ -45,15 +45,11 @@ def run_audit(
             raise ConfigurationError(
                 "--sample-id and --state-dir go together, without DIR, --bundle or --run-id"
             )
-        from gpsl.audit.sample_lookup import find_sample_uses, format_lookup
-        from gpsl.client.datasets.sample_list import SAMPLE_LISTS_DIRECTORY_NAME
-        from gpsl.client.records import RECORDS_DIRECTORY_NAME
+        from gpsl.audit.sample_lookup import format_lookup, look_up_sample
 
-        lookup = find_sample_uses(
-            sample_id, state_dir / SAMPLE_LISTS_DIRECTORY_NAME, records or state_dir / RECORDS_DIRECTORY_NAME
-        )
+        lookup = look_up_sample(sample_id, state_dir, records)
         typer.echo(msgspec.json.encode(lookup) if as_json else format_lookup(lookup))
-        raise typer.Exit(0 if lookup.is_trained else 1)
+        raise typer.Exit(lookup.get_exit_code())
 
     from gpsl.audit.run import format_audit
 

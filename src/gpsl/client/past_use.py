@@ -37,7 +37,7 @@ class PastUseRecorder:
             for last_use in use.last_uses:
                 if (run_directory := self._directory / last_use.run_id.hex()).is_dir():
                     if last_use.window:
-                        write_used_window(run_directory, *last_use.window)
+                        write_used_window(run_directory, *last_use.window, last_use.row_count)
                     if last_use.rank:
                         _check_upload_records(run_directory, *last_use.rank)
             if use.final_progress:

@@ -6,10 +6,12 @@ A records directory has one subdirectory for each run, named by the run id in he
 - `samples-NNNNNN`: one file for each start of the client, with a `RecordsHeader` and then `SampleRecord`s,
   framed by `gpsl.storage.records`. Format 1 lacks the last three fields of a record.
 - `uploads-NNNNNN`: see `gpsl.client.upload_records`.
+- `validated-NNNNNN`, `records-validation`: see `gpsl.client.validation_records`.
 - `previous-run-ID`: an empty file that names the run before this one in the ledger, if any.
 - `last-training-run-ID`: the same for the last earlier training run with this client. ID is empty for none.
 - `lost-records`: an empty file, if the client has noticed that it lacks records of this run.
-- `used-window-WINDOW-ATTEMPT`: an empty file for a committed window, which must have a record.
+- `used-window-WINDOW-ATTEMPT`: a committed window, which must have a record. The file holds, in decimal, how
+  many of the client's rows the windows up to it have used. Before 0.7.0 it was empty.
 - `used-rank-EPOCH-RANK`: an empty file for a committed row whose upload record the client has found.
 - `gradient-windows`, of 0.3.0 only: ignored.
 - `withdrawal-STEP-PLANNED_STEPS-ATTEMPT`: an empty file for each received `InvalidatedWindowRange`.
@@ -30,6 +32,7 @@ import msgspec
 import numpy as np
 
 from gpsl.client.connection.chain import HISTORY_NAME, ClientChain
+from gpsl.client.record_index import RecordIndex
 from gpsl.errors import GpslError
 from gpsl.ledger.commands import InvalidatedWindowRange
 from gpsl.ledger.layout import RowType
@@ -94,8 +97,9 @@ class RecordWriter:
         batch_size: int,
         is_synced: bool = True,
         file_prefix: str = SAMPLE_FILE_PREFIX,
+        index: RecordIndex | None = None,
     ) -> None:
-        self._file_prefix = file_prefix
+        self._file_prefix, self._index = file_prefix, index
         self._is_synced = is_synced
         self._run_directory = run_directory
         self._header = RecordsHeader(RECORDS_FORMAT_VERSION, client_name, batch_size)
@@ -131,6 +135,8 @@ class RecordWriter:
             self.close_file()
             raise
         self._next_number, self._failed_write = number, None
+        if self._index:
+            self._index.write_size(Path(file.name), file.tell())
 
     def mark_moved_files(self) -> None:
         """Start a file in a restored directory, so that a later process also continues after the gap."""
@@ -138,7 +144,10 @@ class RecordWriter:
             self.append_record()
 
     def _find_next_number(self) -> int:
-        paths = self._run_directory.glob(f"{self._file_prefix}-{'[0-9]' * 6}")
+        pattern = f"{self._file_prefix}-{'[0-9]' * 6}"
+        paths = list(self._run_directory.glob(pattern))
+        if self._index:
+            paths += self._index.get_run_directory(self._run_directory.name).glob(pattern)
         return max((int(path.name[-6:]) + 1 for path in paths), default=0)
 
     def _remove_failed_write(self) -> None:
@@ -233,15 +242,19 @@ def read_required_run_ids(run_directory: Path) -> list[str]:
     return list(filter(None, run_ids)) if run_ids else read_previous_run_ids(run_directory)
 
 
-def write_used_window(run_directory: Path, window: int, attempt: int) -> None:
+def write_used_window(run_directory: Path, window: int, attempt: int, row_count: int) -> None:
     if not (path := run_directory / f"used-window-{window}-{attempt}").exists():
-        path.touch()
+        path.write_text(str(row_count))
 
 
-def read_used_windows(run_directory: Path) -> set[tuple[int, int]]:
-    """Return each window with its attempt."""
-    matches = (re.fullmatch(r"used-window-(\d+)-(\d+)", path.name) for path in run_directory.iterdir())
-    return {(int(match[1]), int(match[2])) for match in matches if match}
+def read_used_windows(run_directory: Path) -> dict[tuple[int, int], int]:
+    """Return the row count by window and attempt, or 0 if it is unknown."""
+    row_counts = {}
+    for path in run_directory.iterdir():
+        if match := re.fullmatch(r"used-window-(\d+)-(\d+)", path.name):
+            content = path.read_bytes()
+            row_counts[int(match[1]), int(match[2])] = int(content) if content.isdigit() else 0
+    return row_counts
 
 
 def write_invalidated_range(run_directory: Path, invalidated_range: InvalidatedWindowRange) -> None:

@@ -19,6 +19,7 @@ from gpsl.client.datasets.dataset_source import DatasetSource
 from gpsl.client.datasets.inventory import InventoryTaker
 from gpsl.client.datasets.load_scopes import LoadScopes
 from gpsl.client.datasets.open_epochs import OpenEpochs
+from gpsl.client.datasets.sample_list import SAMPLE_LISTS_DIRECTORY_NAME
 from gpsl.client.datasets.sample_order import delete_other_runs, get_orders_directory
 from gpsl.client.datasets.unreadable_samples import (
     discard_failed_datasets,
@@ -46,11 +47,13 @@ from gpsl.client.passes.window_recheck import WindowRechecker
 from gpsl.client.past_use import PastUseRecorder
 from gpsl.client.prefetch.recheck import LOST_UPLOADS_NAME, Rechecker
 from gpsl.client.prefetch.row_uploader import RowUploader
+from gpsl.client.record_index import RecordIndex
 from gpsl.client.records import (
     CHAIN_FILE_NAME,
     LOST_RECORDS_NAME,
     MAX_RECORDED_LABEL_BYTES,
     RECORDED_DIGEST_BYTES,
+    SAMPLE_FILE_PREFIX,
     UPLOAD_FILE_PREFIX,
     RecordWriter,
     SampleRecord,
@@ -65,6 +68,12 @@ from gpsl.client.validation.split_store import SplitStore
 from gpsl.client.validation.upload_checksums import UploadChecksums
 from gpsl.client.validation.upload_recheck import find_changed_upload
 from gpsl.client.validation.validation_pass import ValidationPass
+from gpsl.client.validation_records import (
+    COMPLETE_MARKER_NAME,
+    VALIDATION_FILE_PREFIX,
+    ValidationRecord,
+    ValidationRecorder,
+)
 from gpsl.data.pixel_digests import ImageSize
 from gpsl.errors import DataError
 from gpsl.ledger.commands import VALIDATION_EPOCH, Allocation, InvalidatedWindowRange
@@ -101,6 +110,8 @@ class ClientWorker:
         run_directory.mkdir(parents=True, exist_ok=True)
         self._announcement = announcement
         self._write_run_markers()  # Opening the chain syncs the directory.
+        index = RecordIndex(state_directory)
+        index.register_run(run_directory)
         if announcement.has_been_member and not (
             (run_directory / CHAIN_FILE_NAME).exists() or list_record_files(run_directory)
         ):
@@ -127,23 +138,32 @@ class ClientWorker:
             self._source, self._splits, state_directory, announcement.run_id, salt, syncs_records
         )
         self._validation_checksums = UploadChecksums(run_directory, self._epochs.checksum_salt)
+        recorder = ValidationRecorder(
+            state_directory / SAMPLE_LISTS_DIRECTORY_NAME, salt, self._append_validation_record
+        )
         self._validation = ValidationPass(
-            self._source, self._splits, salt if allows_row_storage else None, self._validation_checksums
+            self._source,
+            self._splits,
+            salt if allows_row_storage else None,
+            self._validation_checksums,
+            recorder.record_samples,
         )
         borrowed_samples = BorrowedSamples(state_directory, announcement.run_id, syncs_records)
         self._inventory = InventoryTaker(self._epochs, borrowed_samples)
         self._syncs_records = syncs_records
-        self._records = RecordWriter(
-            run_directory, context.client_id, engine.training.batch_size, syncs_records
-        )
-        self._upload_records = RecordWriter(
-            run_directory, context.client_id, engine.training.batch_size, syncs_records, UPLOAD_FILE_PREFIX
+        self._records, self._upload_records, self._progress_records, self._validation_records = (
+            RecordWriter(
+                run_directory, context.client_id, engine.training.batch_size, syncs_records, prefix, index
+            )
+            for prefix in (
+                SAMPLE_FILE_PREFIX,
+                UPLOAD_FILE_PREFIX,
+                PROGRESS_FILE_PREFIX,
+                VALIDATION_FILE_PREFIX,
+            )
         )
         self._past_use = PastUseRecorder(records_directory, context.client_id, announcement.client_index)
         self._early_loads = EarlyLoads(self._epochs)
-        self._progress_records = RecordWriter(
-            run_directory, context.client_id, engine.training.batch_size, syncs_records, PROGRESS_FILE_PREFIX
-        )
         self._rechecker = Rechecker(self._epochs, run_directory)
         self._window_rechecker = WindowRechecker(self._epochs)
         self._uploader = RowUploader(self._epochs, self._rechecker, self._append_upload_records)
@@ -185,13 +205,21 @@ class ClientWorker:
         if not os.access(self._chain_path, os.F_OK):
             restore_run_directory(self._run_directory, self.chain)
             self._write_run_markers()
+            (self._run_directory / COMPLETE_MARKER_NAME).touch()
             (self._run_directory / LOST_UPLOADS_NAME).touch()  # This process still knows its uploads.
-            for writer in (self._records, self._upload_records, self._progress_records):
+            for writer in (
+                self._records,
+                self._upload_records,
+                self._progress_records,
+                self._validation_records,
+            ):
                 writer.mark_moved_files()
 
     def _write_run_markers(self) -> None:
         write_previous_run_id(self._run_directory, self._announcement.previous_run_id)
         write_last_training_run_id(self._run_directory, self._announcement.last_training_run_id)
+        if not (self._run_directory / CHAIN_FILE_NAME).exists():
+            (self._run_directory / COMPLETE_MARKER_NAME).touch()
 
     def upload_rows(self, request: wire.RowRequest, link_count: int) -> Computation:
         self._epochs.update_labels()
@@ -242,6 +270,10 @@ class ClientWorker:
         self._restore_records()
         self._upload_records.append_record(*records)
         self._chain_files.wait_for_sync()
+
+    def _append_validation_record(self, record: ValidationRecord) -> None:
+        self._restore_records()
+        self._validation_records.append_record(record)
 
     def run_forward(self, job: WindowJob) -> Generator[None, None, _ForwardOutcome]:
         """Decoding may start at once. The rest runs when the generator does."""

@@ -157,6 +157,8 @@ class RunState(msgspec.Struct):
     """By client, the heads that a run's last step has used of sample lists which a continuation replaced."""
     last_used_windows: dict[int, tuple[int, int]] = {}
     """By client, the last committed window with a `ForwardRequest` for it, and that window's attempt."""
+    used_row_counts: dict[int, int] = {}
+    """By client, its rows in all such windows."""
     last_used_ranks: dict[int, tuple[int, int]] = {}
     """By client, the epoch of its last committed row from the row store, and a lower bound of its rank."""
 

@@ -60,6 +60,7 @@ class PastRun(msgspec.Struct, frozen=True):
     last_used_windows: dict[int, tuple[int, int]] = {}
     last_used_ranks: dict[int, tuple[int, int]] = {}
     inherited_clients: frozenset[int] = frozenset()
+    used_row_counts: dict[int, int] = {}
 
 
 class ClusterState(msgspec.Struct):
@@ -170,7 +171,12 @@ class ClusterState(msgspec.Struct):
         past_runs = sorted(self.past_runs, key=lambda past: -past.first_log_index)
         runs: list[PastRun | RunState] = [self.run, *past_runs]
         uses = (
-            commands.LastUse(run.run_id, run.last_used_windows.get(client), run.last_used_ranks.get(client))
+            commands.LastUse(
+                run.run_id,
+                run.last_used_windows.get(client),
+                run.last_used_ranks.get(client),
+                run.used_row_counts.get(client, 0),
+            )
             for run in runs
         )
         return [use for use in uses if use.window or use.rank][:2]
@@ -528,6 +534,7 @@ def summarize_run(run: RunState) -> PastRun:
         has_initial_weights=run.initial_weights_digest is not None,
         last_used_windows=dict(run.last_used_windows),
         last_used_ranks=dict(run.last_used_ranks),
+        used_row_counts=dict(run.used_row_counts),
         inherited_clients=run.inherited_clients,
     )
 

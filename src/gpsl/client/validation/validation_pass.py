@@ -4,7 +4,7 @@ import contextlib
 import functools
 import logging
 import time
-from collections.abc import Generator, Iterator
+from collections.abc import Callable, Generator, Iterator
 
 import numpy as np
 
@@ -40,10 +40,16 @@ logger = logging.getLogger(__name__)
 
 class ValidationPass:
     def __init__(
-        self, source: DatasetSource, splits: SplitStore, salt: bytes | None, checksums: UploadChecksums
+        self,
+        source: DatasetSource,
+        splits: SplitStore,
+        salt: bytes | None,
+        checksums: UploadChecksums,
+        record_samples: Callable[[list[str] | None, Array], None],
     ) -> None:
         """Without a `salt`, the replies have no sample keys, so the replicas store none of their results."""
         self._salt, self._checksums = salt, checksums
+        self._record_samples = record_samples
         self._keys: ResultKeys | None = None
         self._source, self._engine, self._splits = source, source.engine, splits
         self._filter: ValidationFilter | None = None
@@ -78,7 +84,7 @@ class ValidationPass:
             self._upload_assignments = self._hash_assignments(loader)
         total_rows = loader.row_count if loader else 0
         rows = np.arange(request.first_row, min(request.first_row + request.max_rows, total_rows))
-        activation_parts, label_parts, key_parts = [], [], []
+        activation_parts, label_parts, key_parts, row_parts = [], [], [], []
         skipped_rows: list[int] = []
         skip_reason = ""
         if loader and not _exceeds_row_limit(loader, request.max_row_bytes):
@@ -100,6 +106,7 @@ class ValidationPass:
                         if shape_error := loader.check_output_shape():
                             raise shape_error
                         label_parts.append(encode_tensor(loader.check_labels(labels)))
+                        row_parts.append(loaded_rows)
                     if self._source.on_load:  # One request may take longer than `departure_timeout_s`.
                         self._source.on_load(time.monotonic() - started_at)
                     yield
@@ -113,6 +120,10 @@ class ValidationPass:
                     describe_row(loader.dataset, min(skipped_rows)),
                     skip_reason,
                 )
+        if row_parts:
+            self._record_samples(
+                self._ids if len(self._ids) == total_rows else None, np.concatenate(row_parts)
+            )
         self._checksums.finish_reply(request, total_rows, self._upload_assignments)
         return wire.ValidationReply(
             request.evaluation_id,

@@ -28,6 +28,8 @@ class LastUse(msgspec.Struct, frozen=True, array_like=True):
     run_id: bytes
     window: tuple[int, int] | None
     rank: tuple[int, int] | None
+    row_count: int = 0
+    """See `RunState.used_row_counts`."""
 
 
 class FinalProgress(msgspec.Struct, frozen=True, array_like=True):

@@ -44,8 +44,10 @@ def commit_window(run: RunState, command: commands.CommitWindow, payload: bytes)
     assert digest_samples(selection) == command.samples_digest, "a window uses the logged slots"
     confirm_returns(run, selection)
     if command.row_checksum is None:
-        clients = np.unique(selection.clients).tolist()
-        run.last_used_windows.update(dict.fromkeys(clients, (command.window, command.attempt)))
+        clients, row_counts = np.unique(selection.clients, return_counts=True)
+        for client, row_count in zip(clients.tolist(), row_counts.tolist(), strict=True):
+            run.last_used_windows[client] = command.window, command.attempt
+            run.used_row_counts[client] = run.used_row_counts.get(client, 0) + row_count
     elif not pending_epoch:  # A boundary step has positions of two epochs.
         _record_used_ranks(run, selection)
 
