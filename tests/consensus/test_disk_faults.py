@@ -302,9 +302,8 @@ def test_a_corrupt_record_is_not_replaced_by_an_entry_of_another_term():
     assert next(scan_log(file_system, entry.index, entry.index))[0] == entry
 
 
-def count_leader_blobs_beside_a_stalled_follower(stall_follower, capacity_bytes):
+def count_leader_blobs_beside_a_stalled_follower(stall_follower):
     cluster = Scenario(3, limits=replace(SMALL_LIMITS, pack_bytes=0))
-    cluster.nodes[0].file_system.capacity_bytes = capacity_bytes
     digests = cluster.commit(b"first", [bytes(1000)])
     cluster.wipe_and_restart(1)
     stall_follower(cluster.nodes[1])
@@ -319,15 +318,14 @@ def test_a_leader_retains_no_blob_for_a_follower_with_a_full_disk():
     def fill_disk(node):
         node.file_system.is_full = True
 
-    assert count_leader_blobs_beside_a_stalled_follower(fill_disk, 2**40) == 1
+    assert count_leader_blobs_beside_a_stalled_follower(fill_disk) == 1
 
 
-def test_a_leader_retains_no_more_bytes_than_it_has_free():
+def test_a_leader_retains_no_blob_for_a_follower_with_a_hung_disk():
     def hang_disk(node):
         node.draw_disk_delay = lambda: 1000
 
-    assert count_leader_blobs_beside_a_stalled_follower(hang_disk, 2**40) > 30
-    assert count_leader_blobs_beside_a_stalled_follower(hang_disk, 21_000) <= 11
+    assert count_leader_blobs_beside_a_stalled_follower(hang_disk) == 1
 
 
 @pytest.mark.parametrize("replica_count", [1, 3])

@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import pytest
 
-from gpsl.consensus.interface import Entry, Propose
+from gpsl.consensus.interface import Entry, Propose, ReportHealth
 from gpsl.consensus.log_segments import LogWriter
 from gpsl.consensus.messages import Append
 from tests.simulations.consensus import planted_bugs
@@ -155,3 +155,30 @@ def test_figure_8_detects_a_commit_by_counting(monkeypatch):
     planted_bugs.commit_entries_of_earlier_terms(monkeypatch)
     with pytest.raises(AssertionError, match="committed"):
         run_figure_8()
+
+
+@pytest.mark.parametrize("resets_connections", [False, True])
+@pytest.mark.parametrize(("replica_count", "preferred_id"), [(3, 1), (3, 2), (5, 1), (5, 3), (5, 4)])
+def test_the_follower_with_the_highest_election_priority_wins(
+    replica_count, preferred_id, resets_connections
+):
+    cluster = Scenario(replica_count)
+    cluster.network.max_delay = 0.08
+    for node in cluster.nodes:
+        priority = 2 if node.replica_id in (0, preferred_id) else node.replica_id % 2
+        node.process.send_message(ReportHealth(True, election_priority=priority))
+    cluster.run_for(1)
+    cluster.nodes[0].kill(resets_connections=resets_connections)
+    cluster.wait_until(cluster.get_leader, 2.5)
+    assert cluster.get_leader().replica_id == preferred_id
+
+
+def test_another_follower_wins_if_the_preferred_one_lacks_an_entry():
+    cluster = Scenario(3)
+    cluster.nodes[2].process.send_message(ReportHealth(True, election_priority=1))
+    cluster.drop_messages(lambda *route: route[:2] == (0, 2) and isinstance(route[2], Append))
+    cluster.commit(b"absent at replica 2")
+    cluster.run_for(1)
+    cluster.nodes[0].kill(resets_connections=True)
+    cluster.wait_until(cluster.get_leader, 1.5)
+    assert cluster.get_leader().replica_id == 1

@@ -4,6 +4,7 @@ from dataclasses import replace
 
 import pytest
 
+from gpsl.consensus.blobs.store import LANE_COUNT
 from gpsl.consensus.interface import ConfirmLeadership, LeadershipConfirmed, ReportHealth, TransferLeadership
 from gpsl.consensus.messages import Append
 from tests.simulations.consensus.cluster import SMALL_LIMITS
@@ -54,12 +55,14 @@ def test_equally_slow_disks_cause_no_election():
     assert len(cluster.checker.leader_names) == 1
 
 
-def test_leader_writes_large_blobs_one_at_a_time_as_a_follower_does():
+def test_leader_writes_large_blobs_in_order_in_a_few_lanes():
     cluster = Scenario(3, limits=replace(SMALL_LIMITS, stage_bytes=1000))
     cluster.nodes[0].max_disk_delay = 0.5
-    digests = [cluster.propose(0, b"entry", [bytes([number]) * 1000])[0] for number in range(8)]
-    cluster.wait_until(lambda: len(cluster.get_payloads(0)) == 8)
-    assert cluster.nodes[0].file_system.list_directory("blobs") == [digest.hex() for digest in digests]
+    digests = [cluster.propose(0, b"entry", [bytes([number]) * 1000])[0] for number in range(32)]
+    cluster.wait_until(lambda: len(cluster.get_payloads(0)) == 32)
+    written_digests = list(map(bytes.fromhex, cluster.nodes[0].file_system.list_directory("blobs")))
+    for lane_digests in (digests[lane::LANE_COUNT] for lane in range(LANE_COUNT)):
+        assert [digest for digest in written_digests if digest in lane_digests] == lane_digests
 
 
 def test_hung_disks_of_a_majority_are_named_in_their_statuses():

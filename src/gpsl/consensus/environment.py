@@ -37,11 +37,15 @@ class Limits:
     batch_bytes: int = 2**20
     chunk_bytes: int = 2**19
     in_flight_bytes: int = 32 * 2**20
-    """Per follower: sent, but not yet durable there. One batch may exceed it."""
+    """Per follower: payloads and small blobs that are sent, but not yet durable. One batch may exceed it."""
+    unwritten_bytes: int = 128 * 2**20
+    """A replica stops reading blobs from the network while complete ones of this size await its disk."""
+    priority_bytes: int = 8 * 2**20
+    """While a follower of the fastest quorum awaits more than this, the others are throttled."""
     cache_entries: int = 2048
     cache_bytes: int = 16 * 2**20
-    retained_garbage_bytes: int = 2 * 2**30
-    """Released blobs that a leader keeps for followers that are catching up, if as much is still free."""
+    early_blob_lifetime: int = 75
+    """Garbage collections for which a blob of `ReplicateBlobs` is kept without an entry."""
     pack_bytes: int = 2**20
     """A larger blob is written to its own file, as is every blob while `pack_count` packs are in use."""
     pack_count: int = 256
@@ -52,9 +56,9 @@ class Limits:
     scrub_interval: float = 25.0
     """Election timeouts between the verifications of consecutive batches of old log records."""
     blob_verification_interval: float = 10.0
-    """Election timeouts between the verifications of consecutive blobs."""
+    """Election timeouts between the verifications of consecutive batches of blobs."""
     blob_verification_bytes: int = 64 * 2**20
-    """Each multiple of this in a blob's size delays the next verification by one more interval."""
+    """Of a batch. Each multiple of this in one blob's size delays the next batch by one more interval."""
     max_unapplied_entries: int = 4096
     """An application that lags further behind the commit index is replaying the log, and is not ready."""
 

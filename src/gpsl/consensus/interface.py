@@ -52,23 +52,21 @@ class Propose(Message):
     term: int
     payload: bytes
     added_blobs: list[tuple[bytes, Content]]
-    """Pairs of digest and content."""
+    """Pairs of digest and content. The content must never change: the leader does not hash a large blob.
+
+    A blob that the log references before this entry is not written or sent again. Its content may be None.
+    """
     released_blobs: list[bytes]
-    prefix_id: bytes = b""
-    """If the latest `ReplicatePrefix` had this id, the last blob begins with that prefix and is longer."""
 
 
-class ReplicatePrefix(Message):
-    """Start to replicate the first bytes of a blob, whose `Propose` then has less to wait for.
+class ReplicateBlobs(Message):
+    """Start to replicate blobs whose `Propose` then has less to wait for, but must still have their content.
 
-    It replaces the previous prefix, or extends it if that had the same id. It may be ignored.
+    It may be ignored. Blobs that no entry adds are deleted after `Limits.early_blob_lifetime`.
     """
 
     term: int
-    prefix_id: bytes
-    content: Content
-    byte_count: int
-    """The length of the prefix, after which `content` may continue."""
+    blobs: list[tuple[bytes, Content]]
 
 
 class ReportHealth(Message):
@@ -83,6 +81,8 @@ class ReportHealth(Message):
     released_version: int | None = None
     """Set if the replicas hold data outside the log. A leader then ends the phase "leaving" only of the
     `ReplicaSet` with this version."""
+    election_priority: int = 0
+    """Of the ready followers, those with the highest value get blobs first, and campaign first."""
 
 
 class TransferLeadership(Message):
@@ -186,7 +186,7 @@ class FromPeer(Message):
 ApplicationMessage = (
     Subscribe
     | Propose
-    | ReplicatePrefix
+    | ReplicateBlobs
     | ReportHealth
     | TransferLeadership
     | ProposeReplicas

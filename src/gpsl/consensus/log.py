@@ -49,8 +49,6 @@ class ReplicatedLog:
         self._scrub_index = 1
         self.corruption: CorruptLogError | None = None
         self.checkpoint_index = state.checkpoint_index
-        self.free_bytes = 0
-        """On the disk, after the last checkpoint."""
         self.last_index = self.commit_index = self.stable_index = state.committed.index
         for entry in state.uncommitted_entries:
             self.append_entry(entry)
@@ -154,6 +152,19 @@ class ReplicatedLog:
                 return self._entries[index]
         return None
 
+    def find_complete_index(self, last_index: int) -> int:
+        """Return `last_index`, or the index before an uncommitted entry whose blob is not on the disk."""
+        for index in range(self.commit_index + 1, last_index + 1) if self.blobs.missing else ():
+            if not self.blobs.missing.keys().isdisjoint(self._entries[index].added_blobs):
+                return index - 1
+        return last_index
+
+    def list_pending_releases(self) -> set[bytes]:
+        """Return the blobs that the next batch of committed entries releases once it is stable."""
+        last_index = min(self.commit_index, self.stable_index + self.limits.batch_entries)
+        entries = (self._entries[index] for index in range(self.stable_index + 1, last_index + 1))
+        return {digest for entry in entries for digest in entry.released_blobs}
+
     def commit_through(self, index: int) -> None:
         assert index <= self.last_index
         self.commit_index = max(self.commit_index, index)
@@ -218,13 +229,8 @@ class ReplicatedLog:
         if self._is_checkpoint_pending or index == self.checkpoint_index:
             return
 
-        def store_checkpoint() -> int:
-            store_metadata(self._file_system, checkpoint)
-            return self._file_system.get_free_bytes()
-
-        def finish_checkpoint(free_bytes: int) -> None:
-            self._is_checkpoint_pending = False
-            self.checkpoint_index, self.free_bytes = index, free_bytes
+        def finish_checkpoint(_: None) -> None:
+            self._is_checkpoint_pending, self.checkpoint_index = False, index
 
         term_starts = [start for start in self._term_starts if start[0] <= index]
         checkpoint = LogSummary(index, term_starts, dict(self.blobs.reference_counts))
@@ -232,7 +238,9 @@ class ReplicatedLog:
         if (replicas := self.get_replicas(index)).version:
             checkpoint.replicas = replicas
         self._is_checkpoint_pending = True
-        self._disk.submit("checkpoint", store_checkpoint, finish_checkpoint)
+        self._disk.submit(
+            "checkpoint", partial(store_metadata, self._file_system, checkpoint), finish_checkpoint
+        )
 
     def scrub_batch(self) -> None:
         """Verify the next batch of records on disk, cyclically, to repair corruption while copies exist."""

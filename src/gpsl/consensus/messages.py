@@ -60,6 +60,8 @@ class Heartbeat(TermMessage):
     """The receiver's recovery nonce, and a committed entry created after the leader saw it."""
     read_id: int = 0
     """Of the latest `ConfirmLeadership`. Replies echo it."""
+    defers_campaign: bool = False
+    """Another ready follower has a higher `ReportHealth.election_priority`."""
 
 
 class Resignation(TermMessage):
@@ -89,12 +91,15 @@ class AppendReply(TermMessage):
     read_id: int
     commit_position: LogPosition = INITIAL_POSITION
     """A leader that lacks this entry ignores the reply. Its change alone causes no reply."""
+    election_priority: int = 0
 
 
 class AppendRejection(TermMessage):
     stream_id: int
     retry_index: int
     """The index to use in the next `previous_position`."""
+    lacking_blobs: tuple[bytes, ...] = ()
+    """The blobs without which the follower refused an uncommitted entry."""
 
 
 class PayloadChecksums(NamedTuple):
@@ -182,13 +187,12 @@ class BlobUnavailable(Message):
 
 class BlobChunk(Message):
     digest: bytes
-    entry_index: int
-    """The receiver keeps the blob, even without a reference, until this index is committed."""
+    entry_index: int | None
+    """The receiver keeps the blob, even without a reference, until this index is committed. It is None for
+    an early blob, whose entry does not exist yet."""
     total_bytes: int
     offset: int
     data: memoryview
-    prefix_id: bytes = b""
-    """Set if the blob's prefix is sent before its digest is known. Its chunks have an empty `digest`."""
 
 
 class ApplicationPayload(Message):

@@ -18,7 +18,7 @@ import msgspec
 
 from gpsl.consensus.environment import Clock
 from gpsl.consensus.interface import MAX_PAYLOAD_BYTES
-from gpsl.consensus.messages import PeerMessage
+from gpsl.consensus.messages import BlobChunk, PeerMessage
 from gpsl.consensus.replica_set import ReplicaAddress, ReplicaSet
 from gpsl.errors import GpslError
 from gpsl.release import FIRST_RELEASE, RELEASE, describe_mismatch
@@ -31,7 +31,7 @@ from gpsl.transport.tls import Credentials, build_client_context, build_server_c
 
 logger = logging.getLogger(__name__)
 
-PROTOCOL_VERSION = 6
+PROTOCOL_VERSION = 7
 MAX_PEER_FRAME_BYTES = 2 * MAX_PAYLOAD_BYTES
 MAX_CONTROL_BACKLOG_BYTES = 2**20
 DATA_BYTES_PER_ITERATION = 2**20
@@ -90,6 +90,8 @@ class PeerNetwork:
         self._silences: dict[Connection, SilenceTimer] = {}
         """For each open connection, like `_peer_ids`."""
         self._peer_ids: dict[Connection, int] = {}
+        self._blob_sources: set[Connection] = set()
+        self._is_receiving_blobs = True
         self._iteration_bytes = 0
         self._recent_refusals: deque[str] = deque(maxlen=MAX_RECENT_REFUSALS)
         self._servers: list[ConnectionAcceptor] = []
@@ -121,9 +123,18 @@ class PeerNetwork:
             return
         self._keepalive_time = now + KEEPALIVE_INTERVAL
         for connection, silence in list(self._silences.items()):
-            if silence.update_counter(connection.received_bytes, KEEPALIVE_INTERVAL) >= SILENCE_TIMEOUT:
+            is_paused = not self._is_receiving_blobs and connection in self._blob_sources
+            elapsed_time = 0 if is_paused else KEEPALIVE_INTERVAL
+            if silence.update_counter(connection.received_bytes, elapsed_time) >= SILENCE_TIMEOUT:
                 connection.abort()
             connection.send(self._keepalive)
+
+    def set_blob_reception(self, is_enabled: bool) -> None:
+        """Stop or resume reading the connections that have carried blobs. TCP then stops their senders."""
+        if is_enabled != self._is_receiving_blobs:
+            self._is_receiving_blobs = is_enabled
+            for connection in self._blob_sources:
+                connection.set_reading(is_enabled)
 
     def send_control(self, peer_id: int, message: PeerMessage) -> None:
         connection = self._control.get(peer_id)
@@ -213,6 +224,9 @@ class PeerNetwork:
             assert peer_id is not None
             if not isinstance(message, Keepalive):
                 has_messages = True
+                if isinstance(message, BlobChunk) and connection not in self._blob_sources:
+                    self._blob_sources.add(connection)
+                    connection.set_reading(self._is_receiving_blobs)
                 self._on_message(peer_id, message)
             elif mismatch := self._describe_mismatch(peer_id, message):
                 self._report_refusal(mismatch)
@@ -223,6 +237,7 @@ class PeerNetwork:
         def handle_close(error: Exception | None) -> None:
             self._silences.pop(connection, None)
             self._peer_ids.pop(connection, None)
+            self._blob_sources.discard(connection)
             if isinstance(error, FrameError):
                 self._report_refusal(f"closed a connection of replica {peer_id}: {error}")
             if peer_id is not None and has_messages:

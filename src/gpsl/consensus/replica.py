@@ -25,7 +25,7 @@ from gpsl.consensus.interface import (
     Propose,
     ProposeReplicas,
     ReplicasChanged,
-    ReplicatePrefix,
+    ReplicateBlobs,
     ReportHealth,
     SendToPeer,
     Subscribe,
@@ -49,7 +49,6 @@ from gpsl.consensus.messages import (
     TermMessage,
 )
 from gpsl.consensus.metadata import store_metadata
-from gpsl.consensus.raft.leader import Leader
 from gpsl.consensus.raft.node import Raft
 from gpsl.consensus.recovery.content_check import ContentCheck
 from gpsl.consensus.recovery.fence import Fence
@@ -67,6 +66,7 @@ MAINTENANCE_INTERVAL = 1.0
 WRITE_STALL_TIMEOUT = 25.0
 INCOMPLETE_ENTRY_TIMEOUT = 8.0
 UNWRITTEN_ENTRY_TIMEOUT = 25.0
+PARTIAL_BLOB_TIMEOUT = 25.0
 
 
 class Replica:
@@ -111,6 +111,7 @@ class Replica:
         self._maintenance_timer = PeriodicTimer(self.clock, MAINTENANCE_INTERVAL)
         self._scrub_timer = PeriodicTimer(self.clock, limits.scrub_interval)
         self._blob_timer = PeriodicTimer(self.clock, limits.blob_verification_interval)
+        self._partial_blob_timer = PeriodicTimer(self.clock, PARTIAL_BLOB_TIMEOUT)
         self._complete_log_time = self._writable_time = 0.0
         self._log_requests: dict[int, int] = {}
         self._is_repair_requested = False
@@ -133,13 +134,21 @@ class Replica:
         self.clock.add_elapsed_time(elapsed_timeouts)
         self.raft.tick()
         self.log.blobs.write_packs()  # No log write follows a requested blob.
-        self._receiver.request_missing_blobs()
+        self._receiver.request_missing_blobs(self.raft.leader_id)
         if self._maintenance_timer.poll_expiry():
             self._run_maintenance()
         if self._scrub_timer.poll_expiry():
             self.log.scrub_batch()
         if self._blob_timer.poll_expiry():
-            self.log.blobs.verify_next_blob()
+            self.log.blobs.verify_next_blobs()
+        if self._partial_blob_timer.poll_expiry():
+            self._receiver.discard_stalled_blobs()
+
+    def can_receive_blobs(self) -> bool:
+        """A replica whose disk fails receives them too, and discards them."""
+        return (
+            self.log.blobs.unwritten_bytes < self.log.limits.unwritten_bytes or not self._disk.is_writable()
+        )
 
     def watch_application(self, cpu_time: float, elapsed_s: float) -> bool:
         """Return whether to kill the application's process. Call this several times a second.
@@ -194,12 +203,10 @@ class Replica:
             case Propose() if (size := len(message.payload)) > MAX_PAYLOAD_BYTES:
                 raise GpslError(f"a log entry of {size} bytes exceeds the limit of {MAX_PAYLOAD_BYTES} bytes")
             case Propose() if leader is not None and message.term == leader.term and leader.transfer is None:
-                self._complete_prefix(leader, message)
                 leader.append_entry(message.payload, message.added_blobs, message.released_blobs)
-            case ReplicatePrefix() if leader is not None and message.term == leader.term:
-                offset = self._receiver.get_received_bytes(self.raft.replica_id, message.prefix_id)
-                data = memoryview(message.content)[offset : message.byte_count]
-                self._replicate_chunk(leader, BlobChunk(b"", 0, 0, offset, data, message.prefix_id))
+            case ReplicateBlobs() if leader is not None and message.term == leader.term:
+                for digest, content in message.blobs:
+                    leader.replicate_early(digest, content)
             case TransferLeadership() if leader is not None and message.term == leader.term:
                 leader.begin_transfer(message.successor_id, message.reason)
             case ProposeReplicas() if leader is not None:
@@ -296,24 +303,12 @@ class Replica:
         if self.raft.leader is not None:
             self.raft.leader.update_followers()
 
-    def _complete_prefix(self, leader: Leader, proposal: Propose) -> None:
-        if offset := self._receiver.get_received_bytes(self.raft.replica_id, proposal.prefix_id):
-            digest, content = proposal.added_blobs[-1]
-            index, data = self.log.last_index + 1, memoryview(content)[offset:]
-            self._replicate_chunk(
-                leader, BlobChunk(digest, index, len(content), offset, data, proposal.prefix_id)
-            )
-
-    def _replicate_chunk(self, leader: Leader, chunk: BlobChunk) -> None:
-        self._receiver.add_chunk(self.raft.replica_id, chunk)
-        for progress in leader.followers.values():
-            progress.send_prefixed_chunk(chunk)
-
     def _update_health(self) -> None:
         silence_problem = self._watchdog.describe_problem()
         if silence_problem and silence_problem != self.raft.application_problem:
             logger.error("%s", silence_problem)
         self.raft.application_problem = silence_problem or self._health.problem or self._describe_replay()
+        self.raft.election_priority = self._health.election_priority
         self.raft.released_version = self._health.released_version
         self.raft.is_application_ready = (
             self._health.is_ready and not self.raft.application_problem and self._is_health_current()
@@ -407,7 +402,9 @@ class Replica:
             if entries is not None:
                 del self._log_requests[peer_id]
                 outbox = self._outboxes[peer_id]
-                entries, _ = outbox.push_blobs(entries, log.commit_index)
+                for entry in entries:
+                    for digest in entry.added_blobs if entry.index > log.commit_index else ():
+                        outbox.push_blob(digest, entry.index)
                 position, last_position = log.get_position(index), log.get_last_position()
                 outbox.items.append(
                     LogReply(self.raft.term, position, entries, log.commit_index, last_position)
@@ -423,19 +420,16 @@ class Replica:
             self._repair_server.handle_request(peer_id, request, self.committed_replicas, leader_term)
 
     def _run_maintenance(self) -> None:
-        log, leader = self.log, self.raft.leader
+        log = self.log
         self._discard_unwritten_entries()
         self._disk.retry_failed_jobs()
         log.retry_failed_read()
         log.blobs.retry_failed_reads()
         is_writing = log.durable_index < log.last_index
         self._write_stall.update_counter((log.durable_index, is_writing), is_writing * MAINTENANCE_INTERVAL)
-        retention_index = log.last_index if leader is None else leader.get_retention_index()
-        max_retained_bytes = min(log.limits.retained_garbage_bytes, log.free_bytes)
-        log.blobs.collect_garbage(log.checkpoint_index, retention_index, max_retained_bytes)
+        log.blobs.collect_garbage(log.checkpoint_index)
         log.blobs.expire_packs(log.checkpoint_index)
         log.write_checkpoint()
-        self._receiver.discard_prefixes(self.raft.leader_id)
         self._discard_incomplete_entries()
         self._request_repair()
 

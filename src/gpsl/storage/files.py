@@ -3,7 +3,6 @@
 import errno
 import fcntl
 import os
-import shutil
 import stat
 from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -36,8 +35,6 @@ class FileSystem(Protocol):
     def get_size(self, path: str) -> int: ...
 
     def list_directory(self, path: str) -> list[str]: ...
-
-    def get_free_bytes(self) -> int: ...
 
     def write(self, path: str, offset: int, chunks: Sequence[Buffer]) -> None:
         """Write `chunks` at `offset`. Create the file if it does not exist."""
@@ -80,9 +77,6 @@ class LocalFileSystem:
 
     def list_directory(self, path: str) -> list[str]:
         return os.listdir(self._prefix + path)
-
-    def get_free_bytes(self) -> int:
-        return shutil.disk_usage(self._prefix).free
 
     def write(self, path: str, offset: int, chunks: Sequence[Buffer]) -> None:
         self._write_chunks(path, offset, chunks, 0)

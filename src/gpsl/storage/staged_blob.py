@@ -19,6 +19,7 @@ class StagedBlob:
 
     def __init__(self, file_system: FileSystem, number: int, chunks: Sequence[Buffer]) -> None:
         """The caller may append to `chunks` until it calls `store_blob`."""
+        self.number = number
         self._path = f"{BLOB_DIRECTORY}/{_NAME_PREFIX}{number}"
         self._file_system = file_system
         self._chunks = chunks
@@ -45,15 +46,16 @@ class StagedBlob:
                 except OSError:
                     self._delete_file()
 
-    def store_blob(self, digest: bytes) -> None:
+    def store_blob(self, digest: bytes, is_verified: bool = False) -> None:
         """Give the blob its name durably. The call may be repeated after an `OSError`."""
         with self._file_lock:
             self._may_write_early = False
             try:
                 self._write_chunks()
+                if not is_verified:
+                    self.hash_new_chunks()
+                    check_digest(digest, self._hash.digest())
                 self._file_system.sync(self._path)
-                self.hash_new_chunks()
-                check_digest(digest, self._hash.digest())
                 self._file_system.rename(self._path, get_blob_path(digest))
                 self._file_system.sync(BLOB_DIRECTORY)
             except Exception:

@@ -83,6 +83,10 @@ class Connection(asyncio.Protocol):
         """If not, `on_resume` is called once it is true again."""
         return self.is_open and not self._is_paused and not self._backlog
 
+    def set_reading(self, is_enabled: bool) -> None:
+        if self.is_open and not self.transport.is_closing():
+            (self.transport.resume_reading if is_enabled else self.transport.pause_reading)()
+
     def set_max_frame_bytes(self, max_frame_bytes: int) -> None:
         self.splitter.max_frame_bytes = max_frame_bytes
 

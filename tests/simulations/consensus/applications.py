@@ -9,13 +9,17 @@ from gpsl.consensus.interface import (
     LeadershipConfirmed,
     Propose,
     ReplicasChanged,
-    ReplicatePrefix,
+    ReplicateBlobs,
     ReportHealth,
     Subscribe,
 )
 from tests.simulations.consensus.checker import SafetyViolation
 
 REPORT_INTERVAL = 0.5
+
+
+def build_blobs(contents):
+    return [(hashlib.sha256(content).digest(), memoryview(content)) for content in contents]
 
 
 class ManualApplication:
@@ -30,14 +34,14 @@ class ManualApplication:
         if isinstance(output, Committed):
             self.payloads += [entry.payload for entry in output.entries if entry.payload]
 
-    def propose(self, payload, contents=(), released_blobs=(), prefix_id=b""):
-        blobs = [(hashlib.sha256(content).digest(), memoryview(content)) for content in contents]
+    def propose(self, payload, contents=(), released_blobs=(), kept_blobs=()):
+        blobs = [*build_blobs(contents), *((digest, None) for digest in kept_blobs)]
         term = self.process.status.term
-        self.process.send_message(Propose(term, payload, blobs, list(released_blobs), prefix_id))
+        self.process.send_message(Propose(term, payload, blobs, list(released_blobs)))
         return [digest for digest, _ in blobs]
 
-    def replicate_prefix(self, prefix_id, prefix):
-        self.process.send_message(ReplicatePrefix(self.process.status.term, prefix_id, prefix, len(prefix)))
+    def replicate_blobs(self, contents):
+        self.process.send_message(ReplicateBlobs(self.process.status.term, build_blobs(contents)))
 
 
 class BlobWorkload(ManualApplication):
@@ -129,18 +133,19 @@ class SupervisedWorkload(BlobWorkload):
             self._read_indices.append(len(self.process.node.cluster.checker.committed_entries))
 
 
-class PrefixWorkload(SupervisedWorkload):
-    """Also replicates a prefix after each proposal. Most are extended and completed; some are abandoned."""
+class EarlyBlobWorkload(SupervisedWorkload):
+    """Also replicates blobs early after each proposal. The next one adds most; some are abandoned.
 
-    _prefix_id = _prefix = b""
+    Some of the blobs that an entry releases get a new reference from it, without their content.
+    """
+
+    _early_contents = ()
 
     def propose(self, payload, contents=(), released_blobs=()):
-        random, prefix_id = self.process.random, b""
-        if contents and self._prefix and random.random() < 0.8:
-            contents, prefix_id = [*contents[:-1], self._prefix + b"." + contents[-1]], self._prefix_id
-        digests = super().propose(payload, contents, released_blobs, prefix_id)
-        if prefix_id or not self._prefix_id or random.random() < 0.5:
-            self._prefix_id, self._prefix = random.randbytes(8), b""
-        self._prefix += random.randbytes(30)
-        self.replicate_prefix(self._prefix_id, self._prefix)
+        random = self.process.random
+        early_contents = [content for content in self._early_contents if random.random() < 0.8]
+        kept_blobs = [digest for digest in released_blobs if random.random() < 0.3]
+        digests = super().propose(payload, [*early_contents, *contents], released_blobs, kept_blobs)
+        self._early_contents = [self._draw_content() for _ in range(random.randrange(3))]
+        self.replicate_blobs(self._early_contents)
         return digests

@@ -35,6 +35,9 @@ class SimulatedNetwork:
         self.accepts_message = lambda sender_id, receiver_id, message: True
 
     def can_send_data(self, sender_id, receiver_id):
+        process = self._nodes[receiver_id].process if receiver_id < len(self._nodes) else None
+        if process and process.replica and not process.replica.can_receive_blobs():
+            return False
         return self._data_counts[sender_id, receiver_id] < MAX_DATA_MESSAGES_IN_FLIGHT
 
     def send_message(self, sender_id, receiver_id, message, is_data):

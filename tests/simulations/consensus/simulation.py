@@ -3,7 +3,7 @@
 from random import Random
 
 from gpsl.consensus.environment import Limits
-from tests.simulations.consensus.applications import PrefixWorkload, SupervisedWorkload
+from tests.simulations.consensus.applications import EarlyBlobWorkload, SupervisedWorkload
 from tests.simulations.consensus.cluster import Cluster
 from tests.simulations.consensus.faults import FaultInjector, HostFaultInjector, ReadFaultInjector
 from tests.simulations.consensus.replica_changes import ReplicaChanger
@@ -12,8 +12,8 @@ FAULT_DURATION = 20.0
 
 
 def run_staging_seed(seed, is_tracing=False):
-    """Most blobs are large enough to be written while they arrive, and many have a prefix."""
-    return run_seed(seed, is_tracing, stage_bytes=40, workload_type=PrefixWorkload)
+    """Most blobs are large enough to be written while they arrive, and many are replicated early."""
+    return run_seed(seed, is_tracing, stage_bytes=40, workload_type=EarlyBlobWorkload)
 
 
 def run_change_seed(seed, is_tracing=False):
@@ -45,12 +45,15 @@ def run_seed(
         chunk_bytes=random.choice([40, 1000]),
         in_flight_bytes=random.choice([2000, 100_000]),
         cache_entries=random.choice([0, 8, 64]),
-        retained_garbage_bytes=random.choice([0, 10_000]),
+        priority_bytes=random.choice([0, 10_000]),
         scrub_interval=1.0,
         pack_bytes=random.choice([0, 60, 1000, 1000]),
         pack_count=random.choice([2, 8, 64]),
         pack_lifetime=random.choice([0, 2, 8]),
         stage_bytes=stage_bytes,
+        batch_bytes=min(stage_bytes, Limits.batch_bytes),
+        early_blob_lifetime=2,
+        unwritten_bytes=10 * stage_bytes,
     )
     is_active = True
     replica_count = random.choices([1, 3, 5], [1, 24, 15])[0]

@@ -13,7 +13,7 @@ until it is valid, has a durable replacement or is released.
 import itertools
 import logging
 from collections import Counter
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Hashable, Iterable, Sequence
 from functools import partial
 
 from gpsl.consensus.blobs.pack_pool import PackPool, UnwrittenPack
@@ -37,6 +37,10 @@ from gpsl.storage.staged_blob import StagedBlob
 
 logger = logging.getLogger(__name__)
 
+LANE_COUNT = 4
+"""This many large blobs are hashed, and this many written, at a time. Others wait, so the oldest end first
+and the log always finds a free thread."""
+
 
 def _store_pack(file_system: FileSystem, pack: UnwrittenPack) -> int:
     previous_bytes, pack.previous_bytes = pack.previous_bytes, None  # A failed write deletes the file.
@@ -49,6 +53,10 @@ class BlobStore:
         self._disk = disk
         self.reference_counts = state.committed.reference_counts
         self._unstable_counts: Counter[bytes] = Counter()
+        self.first_indices: dict[bytes, int] = {}
+        """For each needed blob, the entry since which it is needed, if that came after the start."""
+        self._early_lifetimes: dict[bytes, int] = {}
+        self._early_lifetime = limits.early_blob_lifetime
         self._durable_sizes = state.blob_sizes
         self._unverified_blobs = state.unverified_blobs
         self._verification_bytes = limits.blob_verification_bytes
@@ -57,6 +65,8 @@ class BlobStore:
         self._stage_bytes = limits.stage_bytes
         self._staged_numbers = itertools.count()
         self.pending_writes: dict[bytes, Sequence[Buffer]] = {}
+        self.unwritten_bytes = 0
+        """The size of `pending_writes`."""
         self._write_jobs: dict[bytes, tuple[Callable[[], None], StagedBlob | None]] = {}
         self._pending_reads: list[bytes] = []
         self._pending_deletions: set[bytes] = set()
@@ -81,12 +91,12 @@ class BlobStore:
 
     def retry_failed_reads(self) -> None:
         for digest in self._failed_reads:
-            if self._is_needed(digest) and not self._is_in_use(digest):
+            if self.is_needed(digest) and not self._is_in_use(digest):
                 self._pending_reads.append(digest)
                 on_done = partial(self._finish_retry, digest)
                 self._disk.submit(digest, partial(verify_blob, self._file_system, digest), on_done, on_done)
 
-    def verify_next_blob(self) -> None:
+    def verify_next_blobs(self) -> None:
         """Verify the referenced blobs cyclically, newest first, to repair corruption while copies exist.
 
         The first cycle has those that the start has skipped.
@@ -97,20 +107,24 @@ class BlobStore:
         self._unverified_blobs = [
             digest for digest in self._unverified_blobs if digest in self.reference_counts
         ] or list(self.reference_counts)
+        byte_count = 0
         while self._unverified_blobs:
             digest = self._unverified_blobs.pop()
             if digest in self._durable_sizes and digest not in self._pending_reads:
-                self._verification_delay = self._durable_sizes[digest] // self._verification_bytes
+                byte_count += (size := self._durable_sizes[digest])
                 job = partial(
                     load_uncached_blob, self._file_system, digest, self._packs.locations.get(digest)
                 )
                 self._submit_read(digest, job, lambda _: None)
-                return
+                if not self._verification_bytes / 64 <= size < self._verification_bytes - byte_count:
+                    break  # Each read of a small blob costs a seek.
+        self._verification_delay = byte_count // self._verification_bytes
 
     def stage_chunks(self, chunks: Sequence[Buffer], staged: StagedBlob | None) -> StagedBlob:
         """Start to hash and write the beginning of a blob, or the chunks appended since the last call."""
-        staged = self._start_hash(chunks, staged)
-        self._disk.submit(staged, staged.write_new_chunks)
+        staged = staged or self._create_staged_blob(chunks)
+        self._disk.submit(("hash", staged.number % LANE_COUNT), staged.hash_new_chunks)
+        self._disk.submit(("stage", staged.number % LANE_COUNT), staged.write_new_chunks)
         return staged
 
     def discard_staged_blob(self, staged: StagedBlob | None) -> None:
@@ -118,36 +132,50 @@ class BlobStore:
             self._disk.submit(staged, staged.discard_blob)
 
     def write_blob(
-        self, digest: bytes, chunks: Sequence[Buffer], entry_index: int, staged: StagedBlob | None = None
+        self,
+        digest: bytes,
+        chunks: Sequence[Buffer],
+        entry_index: int | None,
+        staged: StagedBlob | None = None,
+        is_verified: bool = False,
     ) -> None:
-        """Store a blob, and keep it at least until `entry_index` is committed.
+        """Store a blob, and keep it at least until `entry_index` is committed, or as an early blob.
 
         The write of a small blob starts with the next `write_packs`.
         """
         may_have_file = digest in self._garbage or digest in self._pending_deletions
-        self._mark_garbage(digest, entry_index)
+        self._mark_garbage(digest, entry_index or 0)
+        if entry_index is None and not self.is_needed(digest):
+            self._early_lifetimes[digest] = self._early_lifetime
         if digest in self:
             self.discard_staged_blob(staged)
             return
         self.pending_writes[digest] = chunks
-        is_large = sum(map(len, chunks)) >= self._stage_bytes
+        self.unwritten_bytes += (size := sum(map(len, chunks)))
+        key: Hashable = digest
         # Unlike `store_blob`, a staged blob replaces an existing file only once it is durable.
-        if is_large or digest in self._failed_reads:
-            job = partial(self._start_hash(chunks, staged).store_blob, digest)
+        if size >= self._stage_bytes or digest in self._failed_reads:
+            staged = staged or self._create_staged_blob(chunks)
+            job = partial(staged.store_blob, digest, is_verified)
+            if size >= self._stage_bytes:
+                key = "store", staged.number % LANE_COUNT
         elif may_have_file or not self._packs.add_blob(digest, chunks):
             job = partial(store_blob, self._file_system, digest, chunks)
         else:
             return
-        # Concurrent large writes share the bandwidth, so that the oldest entry would wait for all of them.
-        key = "delete" if digest in self._pending_deletions else "large" if is_large else digest
         self._write_jobs[digest] = job, staged
-        self._disk.submit(key, job, partial(self._finish_writes, [digest]))
+        self._disk.submit(
+            "delete" if digest in self._pending_deletions else key,
+            job,
+            partial(self._finish_writes, [digest]),
+            partial(self._reject_content, digest) if staged else None,
+        )
 
     def cancel_unneeded_writes(self) -> None:
         """A blob with a committed reference stays in `missing`, and is requested again."""
         for digest, (job, staged) in list(self._write_jobs.items()):
             if digest not in self._unstable_counts and self._disk.cancel_blocked_job(job):
-                del self.pending_writes[digest], self._write_jobs[digest]
+                self._remove_write(digest)
                 self.discard_staged_blob(staged)
 
     def write_packs(self) -> None:
@@ -166,6 +194,10 @@ class BlobStore:
 
     def add_entry(self, entry: Entry) -> None:
         for digest in entry.added_blobs:
+            if not self.is_needed(digest):
+                self.first_indices[digest] = entry.index
+                if self._early_lifetimes.pop(digest, None) is not None:
+                    self._mark_garbage(digest, entry.index)
             self._unstable_counts[digest] += 1
 
     def commit_entry(self, entry: Entry) -> None:
@@ -185,25 +217,24 @@ class BlobStore:
                 del self._unstable_counts[digest]
                 self._release_blob(digest, entry.index)
 
-    def collect_garbage(
-        self, checkpoint_index: int, retain_after_index: int, max_retained_bytes: int
-    ) -> None:
-        """Delete unneeded blobs, except the newest ones that were released after `retain_after_index`."""
+    def is_early(self, digest: bytes) -> bool:
+        return digest in self._early_lifetimes
+
+    def collect_garbage(self, checkpoint_index: int) -> None:
+        """Delete unneeded blobs, except early ones."""
+        self._early_lifetimes = {blob: count - 1 for blob, count in self._early_lifetimes.items() if count}
         if self._pending_deletions:
             return
-        retained_bytes = 0
-        for digest, index in reversed(list(self._garbage.items())):
-            if self._is_needed(digest):
+        for digest, index in list(self._garbage.items()):
+            if self.is_needed(digest):
                 if digest in self:  # Otherwise its release would not mark the invalid file again.
                     del self._garbage[digest]
-            elif index <= checkpoint_index and not self._is_in_use(digest):
-                retained_bytes += self.get_size(digest)
-                if index <= retain_after_index or retained_bytes > max_retained_bytes:
-                    del self._garbage[digest]
-                    self._durable_sizes.pop(digest, None)
-                    self._failed_reads.pop(digest, None)
-                    self._packs.remove_blob(digest)
-                    self._pending_deletions.add(digest)
+            elif index <= checkpoint_index and not self._is_in_use(digest) and not self.is_early(digest):
+                del self._garbage[digest]
+                self._durable_sizes.pop(digest, None)
+                self._failed_reads.pop(digest, None)
+                self._packs.remove_blob(digest)
+                self._pending_deletions.add(digest)
         if self._pending_deletions:
             job = partial(delete_blobs, self._file_system, sorted(self._pending_deletions))
             self._disk.submit("delete", job, lambda _: self._pending_deletions.clear())
@@ -220,10 +251,8 @@ class BlobStore:
             job = partial(erase_packed_blobs, self._file_system, number, kept_digests)
             self._disk.submit(get_pack_path(number), job, partial(self._finish_erasure, number))
 
-    def _start_hash(self, chunks: Sequence[Buffer], staged: StagedBlob | None) -> StagedBlob:
-        staged = staged or StagedBlob(self._file_system, next(self._staged_numbers), chunks)
-        self._disk.submit((staged, "hash"), staged.hash_new_chunks)
-        return staged
+    def _create_staged_blob(self, chunks: Sequence[Buffer]) -> StagedBlob:
+        return StagedBlob(self._file_system, next(self._staged_numbers), chunks)
 
     def _unpack_blob(self, digest: bytes) -> None:
         file_system, pack_number = self._file_system, self._packs.locations[digest]
@@ -253,7 +282,7 @@ class BlobStore:
                 self._failed_reads[digest] = error
                 self._packs.reserve_pack(digest)
                 self._mark_garbage(digest, 0)
-                if self._is_needed(digest):
+                if self.is_needed(digest):
                     self.missing[digest] = None
             finish_read(None)
 
@@ -274,20 +303,21 @@ class BlobStore:
             logger.warning("blob %s is readable again", digest.hex())
             self._mark_durable(digest, outcome[1])
 
-    def _is_needed(self, digest: bytes) -> bool:
+    def is_needed(self, digest: bytes) -> bool:
         return digest in self.reference_counts or digest in self._unstable_counts
 
     def _is_in_use(self, digest: bytes) -> bool:
         return digest in self.pending_writes or digest in self._pending_reads
 
     def _release_blob(self, digest: bytes, index: int) -> None:
-        if not self._is_needed(digest):
+        if not self.is_needed(digest):
             self.missing.pop(digest, None)
+            self.first_indices.pop(digest, None)
             if digest in self or digest in self._failed_reads:
                 self._mark_garbage(digest, index)
 
     def _mark_garbage(self, digest: bytes, index: int) -> None:
-        self._garbage[digest] = max(index, self._garbage.pop(digest, 0))
+        self._garbage[digest] = max(index, self._garbage.get(digest, 0))
 
     def _finish_pack(self, pack: UnwrittenPack, byte_count: int) -> None:
         self._packs.content_sizes[pack.number] = byte_count
@@ -299,8 +329,19 @@ class BlobStore:
 
     def _finish_writes(self, digests: Iterable[bytes], _: None) -> None:
         for digest in digests:
-            self._write_jobs.pop(digest, None)
-            self._mark_durable(digest, sum(map(len, self.pending_writes.pop(digest))))
+            self._mark_durable(digest, self._remove_write(digest))
+
+    def _reject_content(self, digest: bytes, error: BlobError) -> None:
+        """The sender had not verified the blob. A request makes it do so."""
+        logger.error("%s; it will be requested again", error)
+        self._remove_write(digest)
+        if self.is_needed(digest):
+            self.missing[digest] = None
+
+    def _remove_write(self, digest: bytes) -> int:
+        self._write_jobs.pop(digest, None)
+        self.unwritten_bytes -= (size := sum(map(len, self.pending_writes.pop(digest))))
+        return size
 
     def _mark_durable(self, digest: bytes, size: int) -> None:
         self._durable_sizes[digest] = size

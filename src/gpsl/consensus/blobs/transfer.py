@@ -1,14 +1,13 @@
 """The data channel: entries and chunked blobs out, blobs in, and requests for missing blobs."""
 
+import math
 from collections import deque
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
+from functools import partial
 from itertools import islice
 
-import msgspec
-
 from gpsl.consensus.environment import Clock, Network
-from gpsl.consensus.interface import Entry
 from gpsl.consensus.log import ReplicatedLog
 from gpsl.consensus.messages import Append, BlobChunk, BlobRequest, BlobUnavailable, LogReply
 from gpsl.storage.files import Buffer
@@ -16,26 +15,27 @@ from gpsl.storage.staged_blob import StagedBlob
 
 MAX_BLOB_REQUESTS = 4
 BLOB_REQUEST_TIMEOUT = 1.0
-ENTRY_OVERHEAD_BYTES = 256
+READ_AHEAD_COUNT = 3
+"""Blobs are read from the disk and verified while this many items before them are still being sent."""
 
 
 @dataclass
 class _OutgoingBlob:
     digest: bytes
-    entry_index: int
+    entry_index: int | None
+    unsent_bytes: int
     is_read_started: bool = False
     chunks: Iterator[BlobChunk] | None = None
 
 
 @dataclass
 class _IncomingBlob:
-    key: bytes
-    """The blob's prefix id, or else its digest."""
-    has_prefix: bool
+    digest: bytes
     chunks: list[Buffer] = field(default_factory=list)
     received_bytes: int = 0
     staged_bytes: int = 0
     staged: StagedBlob | None = None
+    is_stalled: bool = False
 
 
 class Outbox:
@@ -46,27 +46,23 @@ class Outbox:
         self._network = network
         self._log = log
         self.items: deque[_OutgoingBlob | Append | LogReply] = deque()
+        self.unsent_bytes = self.sent_bytes = 0
+        """Of blobs."""
+        self.max_sent_bytes = math.inf
+        """Chunks wait while `sent_bytes` has reached this."""
 
-    def push_blobs(
-        self, entries: list[Entry], skip_through_index: int, pushed_digest: bytes = b""
-    ) -> tuple[list[Entry], int]:
-        """Queue the blobs of a prefix of `entries` of bounded size. Return that prefix and its size."""
-        byte_count = 0
-        for position, entry in enumerate(entries):
-            if byte_count >= self._log.limits.batch_bytes * 2:
-                return entries[:position], byte_count
-            byte_count += len(entry.payload) + ENTRY_OVERHEAD_BYTES
-            if entry.index > skip_through_index:
-                for digest in entry.added_blobs:
-                    if digest != pushed_digest:
-                        self.items.append(_OutgoingBlob(digest, entry.index))
-                    byte_count += self._log.blobs.get_size(digest)
-        return entries, byte_count
+    def clear_items(self) -> None:
+        self.items.clear()
+        self.unsent_bytes, self.max_sent_bytes = 0, math.inf
 
-    def push_chunk(self, chunk: BlobChunk) -> None:
-        """Queue a part of a blob, of any size."""
-        chunks = _split_chunk(chunk, self._log.limits.chunk_bytes)
-        self.items.append(_OutgoingBlob(chunk.digest, chunk.entry_index, True, chunks))
+    def push_blob(self, digest: bytes, entry_index: int | None, content: Buffer | None = None) -> None:
+        """Without `content`, the blob is read when its turn comes, and skipped if it is absent by then."""
+        blob = _OutgoingBlob(digest, entry_index, self._log.blobs.get_size(digest))
+        if content is not None:
+            blob.is_read_started = True
+            self._finish_read(blob, [content])
+        self.items.append(blob)
+        self.unsent_bytes += blob.unsent_bytes
 
     def handle_blob_request(self, request: BlobRequest) -> None:
         if request.digest not in self._log.blobs:
@@ -77,7 +73,7 @@ class Outbox:
         elif not any(
             isinstance(item, _OutgoingBlob) and item.digest == request.digest for item in self.items
         ):
-            self.items.append(_OutgoingBlob(request.digest, 0))
+            self.push_blob(request.digest, 0)
 
     def send_items(self) -> None:
         while self.items and self._network.can_send_data(self._peer_id):
@@ -85,43 +81,39 @@ class Outbox:
             if not isinstance(item, _OutgoingBlob):
                 self._network.send_data(self._peer_id, item)
                 self.items.popleft()
-            elif not item.is_read_started:
-                self._start_read(item)
-            elif item.chunks is None:
+                continue
+            self._start_reads()
+            if item.chunks is None or self.sent_bytes >= self.max_sent_bytes:
                 return
-            elif (chunk := next(item.chunks, None)) is not None:
+            if (chunk := next(item.chunks, None)) is not None:
                 self._network.send_data(self._peer_id, chunk)
+                item.unsent_bytes -= len(chunk.data)
+                self.unsent_bytes -= len(chunk.data)
+                self.sent_bytes += len(chunk.data)
             else:
+                self.unsent_bytes -= item.unsent_bytes
                 self.items.popleft()
 
-    def _start_read(self, blob: _OutgoingBlob) -> None:
-        digest, entry_index, chunk_bytes = blob.digest, blob.entry_index, self._log.limits.chunk_bytes
+    def _start_reads(self) -> None:
+        for item in islice(self.items, 1 + READ_AHEAD_COUNT):
+            if isinstance(item, _OutgoingBlob) and not item.is_read_started:
+                item.is_read_started = True
+                self._log.blobs.read_blob(item.digest, partial(self._finish_read, item))
 
-        def finish_read(buffers: Sequence[Buffer] | None) -> None:
-            blob.chunks = (
-                iter(()) if buffers is None else _split_blob(digest, entry_index, buffers, chunk_bytes)
-            )
-
-        blob.is_read_started = True
-        self._log.blobs.read_blob(digest, finish_read)
+    def _finish_read(self, blob: _OutgoingBlob, buffers: Sequence[Buffer] | None) -> None:
+        chunk_bytes = self._log.limits.chunk_bytes
+        blob.chunks = _split_blob(blob.digest, blob.entry_index, buffers or (), chunk_bytes)
 
 
 def _split_blob(
-    digest: bytes, index: int, buffers: Sequence[Buffer], chunk_bytes: int
+    digest: bytes, index: int | None, buffers: Sequence[Buffer], chunk_bytes: int
 ) -> Iterator[BlobChunk]:
-    total_bytes = sum(map(len, buffers))
-    offset = 0
+    total_bytes, offset = sum(map(len, buffers)), 0
     for buffer in buffers:
-        yield from _split_chunk(
-            BlobChunk(digest, index, total_bytes, offset, memoryview(buffer)), chunk_bytes
-        )
-        offset += len(buffer)
-
-
-def _split_chunk(chunk: BlobChunk, chunk_bytes: int) -> Iterator[BlobChunk]:
-    for start in range(0, max(len(chunk.data), 1), chunk_bytes):
-        data = chunk.data[start : start + chunk_bytes]
-        yield msgspec.structs.replace(chunk, offset=chunk.offset + start, data=data)
+        view = memoryview(buffer)
+        for start in range(0, max(len(view), 1), chunk_bytes):
+            yield BlobChunk(digest, index, total_bytes, offset + start, view[start : start + chunk_bytes])
+        offset += len(view)
 
 
 class BlobReceiver:
@@ -133,6 +125,7 @@ class BlobReceiver:
         self._clock = clock
         self._sources: deque[int] = deque()
         self._source_deadline = 0.0
+        self._leader_id: int | None = None
         self._request_deadlines: dict[bytes, float] = {}
         self._partial_blobs: dict[int, _IncomingBlob] = {}
         self.lacking_peers: dict[bytes, set[int]] = {}
@@ -150,27 +143,22 @@ class BlobReceiver:
             self._source_deadline = self._clock.now + BLOB_REQUEST_TIMEOUT
         if chunk.digest in self._request_deadlines:
             self._request_deadlines[chunk.digest] = self._clock.now + BLOB_REQUEST_TIMEOUT
-        self.add_chunk(peer_id, chunk)
-
-    def get_received_bytes(self, peer_id: int, key: bytes) -> int:
-        blob = self._partial_blobs.get(peer_id)
-        return blob.received_bytes if blob and blob.key == key else 0
-
-    def add_chunk(self, peer_id: int, chunk: BlobChunk) -> None:
-        """A leader assembles its own copy of a prefix under its own id."""
-        key = chunk.prefix_id or chunk.digest
         if chunk.offset == 0:
             self.discard_partial_blob(peer_id)
-            self._partial_blobs[peer_id] = _IncomingBlob(key, bool(chunk.prefix_id))
-        elif chunk.offset != self.get_received_bytes(peer_id, key):
+            self._partial_blobs[peer_id] = _IncomingBlob(chunk.digest)
+        blob = self._partial_blobs.get(peer_id)
+        if blob is None or (blob.digest, blob.received_bytes) != (chunk.digest, chunk.offset):
             return
-        blob = self._partial_blobs[peer_id]
         blob.chunks.append(chunk.data)
         blob.received_bytes += len(chunk.data)
-        if chunk.digest and blob.received_bytes == chunk.total_bytes:
+        blob.is_stalled = False
+        if blob.received_bytes == chunk.total_bytes:
             del self._partial_blobs[peer_id]
             self._log.blobs.write_blob(chunk.digest, blob.chunks, chunk.entry_index, blob.staged)
-        elif blob.received_bytes >= blob.staged_bytes + self._log.limits.stage_bytes:
+        elif (
+            blob.received_bytes >= blob.staged_bytes + self._log.limits.stage_bytes
+            and chunk.digest not in self._log.blobs
+        ):
             blob.staged = self._log.blobs.stage_chunks(blob.chunks, blob.staged)
             blob.staged_bytes = blob.received_bytes
 
@@ -190,29 +178,34 @@ class BlobReceiver:
         if blob := self._partial_blobs.pop(peer_id, None):
             self._log.blobs.discard_staged_blob(blob.staged)
 
-    def discard_prefixes(self, leader_id: int | None) -> None:
-        """Discard the incomplete prefixes of other senders than `leader_id`.
-
-        Only the leader can still complete its prefix.
-        """
+    def discard_stalled_blobs(self) -> None:
+        """Discard the partial blobs that have not grown since the last call, such as a former leader's."""
         for peer_id, blob in list(self._partial_blobs.items()):
-            if blob.has_prefix and peer_id != leader_id:
+            if blob.is_stalled:
                 self.discard_partial_blob(peer_id)
+            blob.is_stalled = True
 
-    def request_missing_blobs(self) -> None:
+    def request_missing_blobs(self, leader_id: int | None) -> None:
+        """The leader is asked first: it has every blob, and the newer ones that it sends share that link."""
         blobs, now = self._log.blobs, self._clock.now
         if not blobs.missing or not self._sources:
             self._request_deadlines.clear()
             self.lacking_peers.clear()
+            self._leader_id = None
             return
-        if now >= self._source_deadline:
+        has_new_leader, self._leader_id = leader_id not in (None, self._leader_id), leader_id
+        if has_new_leader or now >= self._source_deadline:
             self._sources.rotate(-1)
+            if has_new_leader and leader_id is not None and leader_id in self._sources:
+                self._sources.rotate(-self._sources.index(leader_id))
             self._source_deadline = now + BLOB_REQUEST_TIMEOUT
             self._request_deadlines.clear()
         deadlines = {}
-        for digest in islice(blobs.missing, MAX_BLOB_REQUESTS):
+        released_blobs = self._log.list_pending_releases()
+        absent_blobs = (blob for blob in blobs.missing if blob not in blobs and blob not in released_blobs)
+        for digest in islice(absent_blobs, MAX_BLOB_REQUESTS):
             deadlines[digest] = self._request_deadlines.get(digest, now)
-            if now >= deadlines[digest] and digest not in blobs:
+            if now >= deadlines[digest]:
                 deadlines[digest] = now + BLOB_REQUEST_TIMEOUT
                 self._network.send_control(self._sources[0], BlobRequest(digest))
         self._request_deadlines = deadlines

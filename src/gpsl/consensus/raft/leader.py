@@ -9,9 +9,11 @@ from gpsl.consensus.blobs.transfer import Outbox
 from gpsl.consensus.environment import Clock, Network, PeriodicTimer
 from gpsl.consensus.interface import Entry, TermId
 from gpsl.consensus.log import ReplicatedLog
-from gpsl.consensus.messages import Append, AppendRejection, AppendReply, BlobChunk, Heartbeat
+from gpsl.consensus.messages import AppendRejection, AppendReply, Heartbeat
+from gpsl.consensus.raft.progress import Progress, throttle_slower_followers
 from gpsl.consensus.raft.replica_change import ChangeGate
 from gpsl.consensus.replica_set import ReplicaSet
+from gpsl.errors import GpslError
 from gpsl.storage.files import Buffer
 
 CHECK_QUORUM_TIMEOUT = 1.5
@@ -50,93 +52,6 @@ class DiskLagMonitor:
         return self._slow_time > SLOW_DISK_TIMEOUT
 
 
-class Progress:
-    """Replication to one follower. A stream probes for a matching position, then sends without waiting."""
-
-    def __init__(self, term: int, log: ReplicatedLog, outbox: Outbox, now: float) -> None:
-        self._term = term
-        self._log = log
-        self._outbox = outbox
-        self.stream_id = 0
-        self.match_index = 0
-        self.contact_time = now
-        self.voter_contact_time = now
-        self.rejoin: tuple[int, int] | None = None
-        self.is_catching_up = False
-        self.is_ready = False
-        self.read_id = 0
-        self.is_disk_writable = True
-        self.restart_stream(log.last_index)
-
-    def restart_stream(self, previous_index: int) -> None:
-        self.stream_id += 1
-        self._sent_index = previous_index
-        self._is_probing = True
-        # The follower requests those blobs of committed entries that still have a reference.
-        self._skip_blobs_index = self._log.commit_index
-        self._in_flight: deque[tuple[int, int]] = deque()
-        self._in_flight_bytes = 0
-        self._prefix_id = self._pushed_digest = b""
-        self._outbox.items.clear()
-        self._queue_append([])
-
-    def get_blob_index(self) -> int:
-        """Return the index after which the blobs of every entry may still have to be sent."""
-        return max(self._skip_blobs_index, self._in_flight[0][0] - 1 if self._in_flight else self._sent_index)
-
-    def handle_reply(self, reply: AppendReply) -> None:
-        self.is_disk_writable = reply.is_disk_writable
-        self.is_ready = reply.is_application_ready and reply.is_disk_writable and reply.recovery_nonce is None
-        if reply.stream_id != self.stream_id:
-            return
-        self._is_probing = False
-        self.is_catching_up = reply.recovery_nonce is not None or not reply.has_all_blobs
-        if not self.is_catching_up:
-            self.match_index = max(self.match_index, reply.durable_index)
-        while self._in_flight and self._in_flight[0][0] <= reply.durable_index:
-            self._in_flight_bytes -= self._in_flight.popleft()[1]
-
-    def send_probe(self) -> None:
-        """Send an empty Append, which the follower rejects if it did not get the earlier ones."""
-        is_behind = self._is_probing or self.match_index < self._sent_index
-        if is_behind and self.is_disk_writable and not self._outbox.items:
-            self._queue_append([])
-
-    def send_prefixed_chunk(self, chunk: BlobChunk) -> None:
-        """A follower that is behind when a prefix begins gets the whole blob with its entry instead."""
-        if chunk.offset == 0:
-            is_behind = self._is_probing or self._sent_index < self._log.last_index or self._outbox.items
-            self._prefix_id = b"" if is_behind or not self.is_disk_writable else chunk.prefix_id
-        if chunk.prefix_id == self._prefix_id:
-            self._outbox.push_chunk(chunk)
-            self._pushed_digest = chunk.digest
-
-    def send_entries(self) -> None:
-        log = self._log
-        if self._is_probing or not self.is_disk_writable:
-            return
-        while self._sent_index < log.last_index and self._in_flight_bytes < log.limits.in_flight_bytes:
-            if (entries := log.poll_batch(self._sent_index + 1, log.last_index)) is None:
-                return
-            pushed_entries = (entry for entry in entries if entry.index > self._skip_blobs_index)
-            if any(blob not in log.blobs for entry in pushed_entries for blob in entry.added_blobs):
-                self._skip_blobs_index = log.commit_index
-            entries, byte_count = self._outbox.push_blobs(
-                entries, self._skip_blobs_index, self._pushed_digest
-            )
-            self._pushed_digest = b""
-            self._queue_append(entries)
-            self._in_flight.append((self._sent_index, byte_count))
-            self._in_flight_bytes += byte_count
-
-    def _queue_append(self, entries: list[Entry]) -> None:
-        position = self._log.get_position(self._sent_index)
-        self._outbox.items.append(
-            Append(self._term, self.stream_id, position, entries, self._log.commit_index)
-        )
-        self._sent_index += len(entries)
-
-
 class Leader:
     def __init__(
         self,
@@ -155,6 +70,9 @@ class Leader:
         self._clock = clock
         self._heartbeat_timer = PeriodicTimer(clock, Clock.HEARTBEAT_INTERVAL)
         self._change_gate = ChangeGate(log, clock)
+        self._contents: dict[bytes, Buffer] = {}
+        """The application's blobs that a follower may still be sent, so that they are not read back."""
+        self._tick_time = clock.now
         self.followers: dict[int, Progress] = {}
         self.update_followers()
         self.transfer: Transfer | None = None
@@ -168,23 +86,33 @@ class Leader:
     def update_followers(self) -> None:
         """Call this when the outboxes have changed. Learners and leaving replicas are followers too."""
         self.followers = {
-            peer: self.followers.get(peer) or Progress(self.term, self._log, outbox, self._clock.now)
+            peer: self.followers.get(peer)
+            or Progress(self.term, self._log, outbox, self._contents, self._clock.now)
             for peer, outbox in self._outboxes.items()
         }
 
     def append_entry(
         self,
         payload: bytes,
-        added_blobs: Sequence[tuple[bytes, Buffer]] = (),
+        added_blobs: Sequence[tuple[bytes, Buffer | None]] = (),
         released_blobs: Sequence[bytes] = (),
     ) -> int:
         index = self._log.last_index + 1
         for digest, content in added_blobs:
-            self._log.blobs.write_blob(digest, [content], index)
+            if content is not None:
+                self._write_blob(digest, content, index)
+            elif not self._log.blobs.is_needed(digest) and digest not in self._contents:
+                raise GpslError(f"entry {index} adds blob {digest.hex()}, which has no content or reference")
         digests = tuple(digest for digest, _ in added_blobs)
         entry = Entry(self.term, index, payload, digests, tuple(released_blobs), term_nonce=self._term_nonce)
         self._log.append_entry(entry)
         return index
+
+    def replicate_early(self, digest: bytes, content: Buffer) -> None:
+        if digest not in self._log.blobs:
+            self._write_blob(digest, content, None)
+            for peer_id in self._list_responsive_followers():
+                self.followers[peer_id].push_early_blob(digest)
 
     def append_replicas(self, replicas: ReplicaSet) -> None:
         if self._can_change_replicas() and replicas.version == self._log.replicas.version + 1:
@@ -209,7 +137,7 @@ class Leader:
         """Forget what earlier processes of a recovering peer acknowledged, and append its rejoin entry."""
         progress = self.followers[peer_id]
         if progress.rejoin is None or progress.rejoin[0] != nonce:
-            progress.match_index = 0
+            progress.match_index = progress.counted_index = 0
             progress.restart_stream(self._log.last_index)
             progress.rejoin = nonce, self.append_entry(b"")
 
@@ -228,7 +156,7 @@ class Leader:
     def handle_rejection(self, peer_id: int, rejection: AppendRejection) -> None:
         progress = self.followers[peer_id]
         if rejection.stream_id == progress.stream_id:
-            progress.restart_stream(min(rejection.retry_index, self._log.last_index))
+            progress.restart_stream(min(rejection.retry_index, self._log.last_index), rejection.lacking_blobs)
 
     def find_reason_to_resign(self, application_problem: str) -> str | None:
         """Call this on every tick."""
@@ -266,16 +194,26 @@ class Leader:
             read_id, _ = self._reads.popleft()
         return read_id
 
-    def get_retention_index(self) -> int:
-        """Return the index after which followers that are catching up, and can write, need released blobs."""
-        indices = [
-            progress.get_blob_index()
-            for progress in self.followers.values()
-            if progress.is_catching_up
-            and progress.is_disk_writable
-            and progress.contact_time >= self._clock.now - CHECK_QUORUM_TIMEOUT
-        ]
-        return min(indices, default=self._log.last_index)
+    def schedule_blobs(self) -> None:
+        """Call this on every tick."""
+        log, receivers = self._log, self._list_receivers()
+        min_index = min((progress.pushed_index for progress in receivers), default=log.last_index)
+        for digest in list(self._contents):
+            if log.blobs.first_indices.get(digest, 0) <= min_index and not log.blobs.is_early(digest):
+                del self._contents[digest]
+        elapsed_time, self._tick_time = self._clock.now - self._tick_time, self._clock.now
+        for progress in self.followers.values():
+            if progress.outbox.unsent_bytes and progress not in receivers:
+                progress.restart_stream(log.last_index)  # Its queue would keep a state in memory.
+            progress.measure_rate(elapsed_time)
+        voters = {
+            peer: self.followers[peer]
+            for peer in self._list_responsive_followers()
+            if log.replicas.is_voter(peer) and self.followers[peer] in receivers
+        }
+        throttle_slower_followers(
+            voters, lambda ids: log.replicas.is_quorum([self._replica_id, *ids]), log.limits.priority_bytes
+        )
 
     def send_heartbeats(self) -> None:
         if self._heartbeat_timer.poll_expiry():
@@ -286,15 +224,19 @@ class Leader:
     def replicate_entries(self) -> None:
         log = self._log
         if log.commit_index < log.last_index:
-            self._commit_index(log.replicas.find_quorum_value(self._get_match_index))
+            self._commit_index(log.replicas.find_quorum_value(self._get_counted_index))
         for progress in self.followers.values():
             progress.send_entries()
 
-    def _get_match_index(self, replica_id: int) -> int:
+    def _write_blob(self, digest: bytes, content: Buffer, entry_index: int | None) -> None:
+        self._log.blobs.write_blob(digest, [content], entry_index, is_verified=True)
+        self._contents[digest] = content
+
+    def _get_counted_index(self, replica_id: int) -> int:
         return (
             self._log.durable_index
             if replica_id == self._replica_id
-            else self.followers[replica_id].match_index
+            else self.followers[replica_id].counted_index
         )
 
     def _can_change_replicas(self) -> bool:
@@ -304,11 +246,19 @@ class Leader:
 
     def _broadcast_heartbeat(self) -> None:
         commit_index, read_id = self._log.commit_index, self._reads[-1][0] if self._reads else 0
+        priorities = [self.followers[peer].election_priority for peer in self._list_successors()]
         for peer_id, progress in self.followers.items():
             rejoin = None
             if progress.rejoin and progress.rejoin[1] <= commit_index:
                 rejoin = progress.rejoin[0], self._log.get_position(progress.rejoin[1])
-            self._network.send_control(peer_id, Heartbeat(self.term, commit_index, rejoin, read_id))
+            defers_campaign = any(priority > progress.election_priority for priority in priorities)
+            heartbeat = Heartbeat(self.term, commit_index, rejoin, read_id, defers_campaign)
+            self._network.send_control(peer_id, heartbeat)
+
+    def _list_receivers(self) -> list[Progress]:
+        """Return the followers, recovering or not, that reply and can write."""
+        min_time = self._clock.now - CHECK_QUORUM_TIMEOUT
+        return [p for p in self.followers.values() if p.contact_time >= min_time and p.is_disk_writable]
 
     def _list_responsive_followers(self) -> list[int]:
         min_time = self._clock.now - CHECK_QUORUM_TIMEOUT
@@ -317,9 +267,15 @@ class Leader:
     def _list_ready_followers(self) -> list[int]:
         return [peer for peer in self._list_responsive_followers() if self.followers[peer].is_ready]
 
+    def _list_successors(self) -> list[int]:
+        return list(filter(self._log.replicas.is_voter, self._list_ready_followers()))
+
     def _choose_successor(self) -> int | None:
-        ready_ids = filter(self._log.replicas.is_voter, self._list_ready_followers())
-        return max(ready_ids, key=lambda peer: self.followers[peer].match_index, default=None)
+        def get_rank(peer_id: int) -> tuple[int, int]:
+            progress = self.followers[peer_id]
+            return min(progress.match_index, self._log.commit_index), progress.election_priority
+
+        return max(self._list_successors(), key=get_rank, default=None)
 
     def _commit_index(self, quorum_index: int) -> None:
         # Only an entry of this term commits by counting replicas (Figure 8 of the Raft paper).

@@ -7,8 +7,9 @@
   and longer after each election without a winner.
 - A leader steps down when it has not heard from a majority (check-quorum), cannot write to its disk or has
   lost a blob. It transfers its leadership when its disk is slow or its application has a problem.
-- A follower acknowledges only durable entries. The leader counts the acknowledgement only if the follower
-  has recovered (see `recovery`) and holds every referenced blob.
+- A follower acknowledges only durable entries, and an uncommitted one only with its blobs. The leader counts
+  the acknowledgement only if the follower has recovered (see `recovery`). While the replicas change, it must
+  also hold every referenced blob. Otherwise the quorum that committed a blob still has it.
 - Only the latest process of each replica counts (see `recovery.fence`).
 - Every majority is a quorum of the last set of replicas in the log (see `replica_set`).
 - A vote or an acknowledgement counts only for a replica that has the sender's last committed entry. Within
@@ -51,6 +52,8 @@ STICKINESS_TIMEOUT = 0.8
 CAMPAIGN_STAGGER = 0.1
 CAMPAIGN_RETRY_RANGE = (0.25, 0.6)
 UNREADY_CAMPAIGN_DELAY = 1.0
+DEFERRED_CAMPAIGN_DELAY = 0.75
+"""Leaves a follower with a higher election priority the time for a second pre-vote."""
 SUCCESSOR_HEAD_START = 1.0
 MAX_VOTE_TIMEOUT = 16.0
 """The longest wait for other replicas to store their votes."""
@@ -86,6 +89,8 @@ class Raft:
         self._conflict_time: float | None = None
         """The time since which this term's leader lacks an entry that is committed here."""
         self.is_application_ready = False
+        self.election_priority = 0
+        self._defers_campaign = False
         self.application_problem = ""
         self.released_version: int | None = None
         # A follower acknowledges entries without waiting for its vote file, so the log's term can be higher.
@@ -136,6 +141,7 @@ class Raft:
             else:
                 self.leader.advance_change(self.released_version)
                 self.leader.send_heartbeats()
+                self.leader.schedule_blobs()
             return
         if self._clock.now > self._leader_contact_time + 1:
             self.leader_id = None
@@ -273,7 +279,9 @@ class Raft:
     def _get_campaign_delay(self, leader_id: int, successor_id: int | None) -> float:
         if successor_id == self.replica_id:
             return CAMPAIGN_STAGGER / 2  # The others must receive the resignation before the pre-vote.
-        return self._get_stagger(leader_id) + (0 if successor_id is None else SUCCESSOR_HEAD_START)
+        if successor_id is not None:
+            return self._get_stagger(leader_id) + SUCCESSOR_HEAD_START
+        return self._get_stagger(leader_id) + (DEFERRED_CAMPAIGN_DELAY if self._defers_campaign else 0)
 
     def _get_retry_deadline(self) -> float:
         return self._clock.now + self._random.uniform(*CAMPAIGN_RETRY_RANGE)
@@ -376,7 +384,7 @@ class Raft:
         if self.leader is not None:
             self._campaign_deadline = self._get_retry_deadline()
             for outbox in self._outboxes.values():
-                outbox.items.clear()
+                outbox.clear_items()
         self.leader = self.leader_id = None
 
     # Following
@@ -386,13 +394,14 @@ class Raft:
         self._vote_backoff = 0.0
         self._votes, self._pre_votes = set(), set()
         self._leader_contact_time = self._clock.now
-        self._campaign_deadline = self._clock.now + 1 + self._get_stagger(leader_id)
+        self._campaign_deadline = self._clock.now + 1 + self._get_campaign_delay(leader_id, None)
 
     def _handle_heartbeat(self, leader_id: int, heartbeat: Heartbeat) -> None:
         # A leader of the minority's history steps down sooner.
         min_time = self._clock.now - 2 * CHECK_QUORUM_TIMEOUT
         if self.recovery is None and self._conflict_time is not None and self._conflict_time < min_time:
             self.start_recovery()
+        self._defers_campaign = heartbeat.defers_campaign
         self._follow_leader(leader_id)
         self._log.commit_through(min(heartbeat.commit_index, self._match_index))
         if self.recovery is not None and heartbeat.rejoin is not None and heartbeat.rejoin[0] == self._nonce:
@@ -409,28 +418,34 @@ class Raft:
         if log.conflicts_with_commit(append.previous_position, append.entries):
             self._conflict_time = self._conflict_time or self._clock.now
             return
+        lacking_blobs: dict[bytes, None] = {}
         if log.has_position(append.previous_position):
             retry_index = log.merge_entries(previous_index, append.entries, append.commit_index)
             self._match_index = max(self._match_index, retry_index)
             self._stream_id = max(self._stream_id, append.stream_id)
             if retry_index == previous_index + len(append.entries):
                 return
+            for entry in append.entries[retry_index - previous_index :]:
+                lacking_blobs.update((blob, None) for blob in entry.added_blobs if blob not in log.blobs)
         elif previous_index > log.last_index:
             retry_index = log.last_index
         else:
             retry_index = max(log.commit_index, self._match_index)
-        self._network.send_control(leader_id, AppendRejection(self.term, append.stream_id, retry_index))
+        rejection = AppendRejection(self.term, append.stream_id, retry_index, tuple(lacking_blobs))
+        self._network.send_control(leader_id, rejection)
 
     def _acknowledge_entries(self, leader_id: int) -> None:
+        durable_index = min(self._match_index, self._log.durable_index)
         reply = AppendReply(
             self.term,
             self._stream_id,
-            min(self._match_index, self._log.durable_index),
+            self._log.find_complete_index(durable_index),
             None if self.recovery is None else self._nonce,
             not self._log.blobs.missing,
             self._disk.is_writable(),
             self.is_application_ready,
             self._read_id,
+            election_priority=self.election_priority,
         )
         if reply != self._last_reply:
             self._last_reply = reply

@@ -4,11 +4,11 @@ import itertools
 from collections import deque
 from collections.abc import Callable, Sequence
 
-from gpsl.consensus.interface import Propose, ReplicatePrefix
+from gpsl.consensus.interface import Propose, ReplicateBlobs
 from gpsl.ledger.commands import Command, encode_valid_record
 from gpsl.ledger.state import ClusterState
 from gpsl.replica.coordinator.environment import Environment
-from gpsl.transport.shared_buffer import Blob, Content
+from gpsl.transport.shared_buffer import Blob
 
 
 class Proposer:
@@ -33,21 +33,19 @@ class Proposer:
         """Whether the proposed state equals the committed one."""
         return not self._pending
 
-    def propose(
-        self, command: Command, blobs: Sequence[Blob] = (), operator: str = "", prefix_id: bytes = b""
-    ) -> None:
+    def propose(self, command: Command, blobs: Sequence[Blob] = (), operator: str = "") -> None:
         payload = encode_valid_record(command, self._environment.get_time(), operator)
         effects = self.proposed.apply_command(command, payload)
         self._pending.append([])
         self._environment.send_to_consensus(
-            Propose(self.term, payload, list(blobs), list(effects.released_blobs), prefix_id)
+            Propose(self.term, payload, list(blobs), list(effects.released_blobs))
         )
 
-    def replicate_prefix(self, prefix_id: bytes, content: Content, byte_count: int) -> None:
-        """Replicate a blob's prefix early, unless other entries are pending: that gains nothing, and a hung
-        consensus process must not accumulate prefixes."""
+    def replicate_blobs(self, blobs: Sequence[Blob]) -> None:
+        """Replicate blobs before their entry is proposed, unless other entries are pending: that gains
+        nothing, and a hung consensus process must not accumulate blobs."""
         if self.is_idle:
-            self._environment.send_to_consensus(ReplicatePrefix(self.term, prefix_id, content, byte_count))
+            self._environment.send_to_consensus(ReplicateBlobs(self.term, list(blobs)))
 
     def call_when_committed(self, callback: Callable[[], None]) -> None:
         """Call `callback` once everything proposed so far has committed; never, if the term ends first."""

@@ -17,8 +17,6 @@ def handle_trainer_reply(leader: RunLeader, reply: trainer.TrainerReply) -> None
     match reply:
         case trainer.WindowTrained() if pipeline and reply.training_pass == training_pass:
             pipeline.handle_window_trained(reply)
-        case trainer.StatePrefix() if pipeline and reply.training_pass == training_pass:
-            leader.proposer.replicate_prefix(_build_prefix_id(reply), reply.content, reply.byte_count)
         case trainer.WindowFinished() if pipeline and reply.training_pass == training_pass:
             if reply.schedule and reply.schedule.abandons_run:
                 leader.proposer.propose(plan_successor(leader.run, reply.schedule.reason))
@@ -27,7 +25,7 @@ def handle_trainer_reply(leader: RunLeader, reply: trainer.TrainerReply) -> None
             commit = replace(
                 commit, evaluated_step=leader.evaluation.checkpoint.step if leader.evaluation else 0
             )
-            leader.proposer.propose(commit, [reply.weights, reply.state], prefix_id=_build_prefix_id(reply))
+            leader.proposer.propose(commit, [reply.weights, reply.state])
             pipeline.retain_weights(leader.run.weights_digests)  # No later window needs others.
             now = leader.environment.get_time()
             leader.speed_meter.add_window(
@@ -60,7 +58,3 @@ def handle_trainer_reply(leader: RunLeader, reply: trainer.TrainerReply) -> None
                 leader.evaluation = None
                 if leader.run.is_paused or leader.run.is_finished:
                     leader.discard_speculation()
-
-
-def _build_prefix_id(reply: trainer.StatePrefix | trainer.WindowFinished) -> bytes:
-    return b"%d/%d" % (reply.training_pass, reply.window)
