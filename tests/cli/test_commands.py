@@ -192,7 +192,7 @@ def test_wait_names_a_failed_final_evaluation(deployment):
         mock.patch.object(Operator, "call_leader", return_value=status),
         mock.patch.object(Operator, "get_leader_status", return_value=status),
     ):
-        assert evaluation.error in deployment.run_operator("run", "wait").stderr
+        assert evaluation.error in deployment.run_operator("run", "wait", exit_code=1).stderr
 
 
 def test_start_waits_for_the_previous_final_evaluation(deployment):

@@ -118,6 +118,22 @@ def test_list_names_an_awaited_client_without_a_problem(phase, waiting_s, expect
     assert json.loads(operator.run_command("list", "--json").stdout)[0]["problem"] == expected
 
 
+@pytest.mark.parametrize(
+    ("phase", "blocked_reason", "exit_code", "expected"),
+    [
+        ("paused", "", 0, "Resumed the run."),
+        ("paused", "drop guard", 0, "still blocked: drop guard"),
+        ("training", "", 0, "The run is not paused."),
+        ("training", "drop guard", 1, "Blocked: drop guard"),
+    ],
+)
+def test_resume_says_whether_the_run_continues(phase, blocked_reason, exit_code, expected):
+    operator = FakeOperator(TRAINING)
+    operator.status.leader = api.LeaderStatus(0, 0, [], blocked_reason, [], {}, False)
+    operator.status.run.phase = phase
+    assert expected in "".join(operator.run_command("resume", exit_code=exit_code))
+
+
 def test_wait_names_the_problems_of_clients(capsys, monkeypatch):
     monkeypatch.setattr(run_wait, "PROGRESS_INTERVAL_S", 0.0)
     status, final_status = build_status("01"), build_status("01")

@@ -1,12 +1,13 @@
 """`gpsl run wait` reports how its own run ended, and a command stays bound to its run."""
 
+import contextlib
 from unittest import mock
 
 import pytest
 import uvloop
 from msgspec.structs import replace
 
-from gpsl.cli.run_wait import follow_run
+from gpsl.cli.run_wait import follow_run, wait_for_run
 from gpsl.deployment.operator import NoLeaderError, Operator
 from gpsl.errors import GpslError
 from gpsl.ledger.commands import RecordEvaluation
@@ -103,6 +104,38 @@ def test_wait_follows_the_queue_through_deletions_and_additions(capsys):
     operator = build_operator(statuses, [])
     follow_run(operator, "01", None, awaits_queue=True)
     assert operator.get_leader_status.call_count == len(statuses) and "finished" in capsys.readouterr().out
+
+
+@pytest.mark.parametrize("is_past", [False, True])
+@pytest.mark.parametrize(
+    ("evaluation", "expected"),
+    [
+        (RecordEvaluation(2, 0, {}, [], [], "KeyError"), "failed: KeyError"),
+        (RecordEvaluation(2, 0, {}, [], [0]), "it has no sample"),
+        (RecordEvaluation(2, 0, {}, [], [], unreadable_samples={0: 5}), "it has no sample"),
+        (RecordEvaluation(2, 8, {"loss": 1.0}, [], [0]), None),
+    ],
+)
+def test_wait_fails_if_the_final_evaluation_has_no_result(evaluation, expected, is_past):
+    status = build_finished_status("02" if is_past else "01")
+    status.run.evaluation, runs = (
+        evaluation,
+        api.RunList([PastRun(b"\x01", RunSettings(), 1, [], evaluation)]),
+    )
+    with pytest.raises(GpslError, match=expected) if expected else contextlib.nullcontext():
+        follow_run(build_operator([status] * 2, [runs]), "01", None)
+
+
+def test_wait_for_the_queue_fails_if_an_earlier_run_has_no_result():
+    failed = PastRun(b"\x01", RunSettings(), 1, [], RecordEvaluation(2, 0, {}, [], [], "KeyError"))
+    statuses = [replace(build_status("01"), queued_run_ids=("02",)), *[build_finished_status("02")] * 2]
+    with (
+        mock.patch(
+            "gpsl.cli.run_wait.load_operator", return_value=build_operator(statuses, [api.RunList([failed])])
+        ),
+        pytest.raises(GpslError, match="run 01 failed: KeyError"),
+    ):
+        wait_for_run("unused")
 
 
 def test_wait_needs_the_task_only_for_a_missing_final_evaluation():

@@ -88,6 +88,36 @@ def test_any_one_copy_of_the_revocations_keeps_them_in_effect(replica_count, tmp
 
 
 @pytest.mark.slow
+def test_status_names_the_way_on_when_the_clients_refuse_a_restored_run(tmp_path):
+    with Deployment(tmp_path, 1, ["North", "South"]) as deployment:
+        start_replicas(deployment)
+        for seed, name in enumerate(("North", "South")):
+            write_clinic(deployment.get_data_directory(name), 64, 2, seed)
+            deployment.start_client(name)
+        start = "run", "start", deployment.cluster_file, "--no-check", "--timeout", 120, "--wait"
+        deployment.run_operator(*start, "--set=training.epochs=3", "--pause-at", 2)
+        copy_state(deployment, "state", "backup")
+        start_replicas(deployment)
+        deployment.run_operator("run", "resume", "--pause-at", 6, "--timeout", 120)
+        deployment.run_operator("run", "wait", "--step", 6)
+        copy_state(deployment, "backup", "state")
+        start_replicas(deployment)
+        deployment.run_operator("run", "resume", "--timeout", 120)
+        wait_until(lambda: "2 of its clients refuse" in deployment.run_operator("status").stdout)
+        deployment.run_operator("run", "set", "cluster.departure_timeout_s=2")
+        wait_until(lambda: "Timed out" in deployment.run_operator("status").stdout)
+
+        for command in (["status"], ["run", "list"]):
+            output = deployment.run_operator(*command).stdout
+            assert "--initial-weights" in output and "accept-loss" not in output
+        for command in ("accept-loss", "resume"):
+            assert "--initial-weights" in deployment.run_operator("run", command, exit_code=1).stderr
+        deployment.run_operator("export", "--output", weights_path := tmp_path / "model.safetensors")
+        deployment.run_operator("run", "stop")
+        deployment.run_operator(*start, "--initial-weights", weights_path)
+
+
+@pytest.mark.slow
 def test_no_run_repeats_the_order_of_one_that_the_ledger_has_lost(tmp_path):
     def start_run(*options):
         arguments = "run", "start", deployment.cluster_file, "--no-check", "--timeout", 120, *options

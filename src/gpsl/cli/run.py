@@ -2,7 +2,7 @@
 
 import os
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated
+from typing import Annotated
 
 import typer
 
@@ -24,12 +24,10 @@ from gpsl.cli.run_start import PauseStepOption, start_run
 from gpsl.cli.run_wait import wait_for_run
 from gpsl.cli.status import (
     describe_loss,
+    format_delay,
     format_progress,
 )
 from gpsl.errors import ConfigurationError, GpslError
-
-if TYPE_CHECKING:
-    pass
 
 app = typer.Typer(help="Start, pause, resume and stop a training run.", no_args_is_help=True)
 app.command("start")(start_run)
@@ -51,15 +49,24 @@ def resume_run(
     pause_step: PauseStepOption = None,
     timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S,
 ) -> None:
-    """Continue a run that an operator or an error has paused."""
+    """Continue a run that an operator or an error has paused. Exit with 1 if something else holds it."""
     from gpsl.protocol import operator_messages as api
 
     operator = load_operator(bundle, timeout_s)
+    status = call_leader(operator, api.GetStatus(), api.ReplicaStatus)
+    run, leader = status.run, status.leader
+    obstacle = leader and (leader.blocked_reason or leader.remedy)
     if pause_step is None:
+        is_running = run and run.pause_step is None and run.phase not in ("paused", "finished", "stopped")
+        if is_running and leader and obstacle:
+            raise GpslError(
+                "\n".join(["the run is not paused, so resuming it has no effect", *format_delay(leader)])
+            )
         call_leader(operator, api.ResumeRun(), api.Done)
-        print_lines("Resumed the run.")
+        print_lines("The run is not paused." if is_running else "Resumed the run.")
+        if leader and leader.blocked_reason:
+            print_lines(f"It is still blocked: {leader.blocked_reason}")
         return
-    run = call_leader(operator, api.GetStatus(), api.ReplicaStatus).run
     call_leader(operator, api.PauseRun(pause_step), api.Done)
     if run and run.committed_steps >= pause_step:
         print_lines(f"The run is paused, because step {pause_step:,} has already committed.")
@@ -121,8 +128,11 @@ def accept_loss(bundle: OperatorBundleOption, timeout_s: TimeoutOption = DEFAULT
     if not (
         status.run and (leader := status.leader) and (loss := leader.guarded_loss or leader.optional_loss)
     ):
+        reason = status.leader and status.leader.blocked_reason
         raise GpslError(
-            "the drop guard holds nothing, and no absent client has been awaited for long; "
+            f"accepting a loss would not continue the run: {reason}"
+            if reason
+            else "the drop guard holds nothing, and no absent client has been awaited for long; "
             "`gpsl status` shows what delays the run"
         )
     call_leader(operator, api.AcceptLoss(loss, run_id=status.run.run_id), api.Done)

@@ -99,9 +99,10 @@ def _find_problem(run: "RunStatus", leader: "LeaderStatus | None") -> str | None
     if leader is None or (has_ended and not leader.is_evaluating):
         return None
     remedy = leader.remedy and f"; {leader.remedy}"
+    blocked_reason = f"; {leader.blocked_reason}" if leader.blocked_reason else ""
     for name in (awaited.client for awaited in leader.awaited):
         if name in leader.client_problems:
-            return f"client {name}: {leader.client_problems[name]}{remedy}"
+            return f"client {name}: {leader.client_problems[name]}{remedy or blocked_reason}"
     if leader.blocked_reason:
         return leader.blocked_reason
     subject = "its final evaluation" if has_ended else "it"

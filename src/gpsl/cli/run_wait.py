@@ -29,6 +29,7 @@ from gpsl.source_code import CODE_MISMATCH, SERVER_VALUE_CHANGE
 
 if TYPE_CHECKING:
     from gpsl.deployment.operator import Operator
+    from gpsl.ledger.commands import RecordEvaluation
     from gpsl.ledger.state import PastRun
     from gpsl.protocol.operator_messages import LeaderStatus, ReplicaStatus
 
@@ -42,8 +43,9 @@ def wait_for_run(
     run_prefix: RunOption = "",
     timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S,
 ) -> None:
-    """Wait until the run has finished and is evaluated. Exit with 1 if it fails or is stopped.
+    """Wait until the run has finished and is evaluated.
 
+    It exits with 1 if the run or its final evaluation fails, or if the run is stopped.
     Without --run and --step, it waits for the whole queue.
     """
     from gpsl.protocol import operator_messages as api
@@ -56,7 +58,12 @@ def wait_for_run(
     if run_prefix:
         run_list = call_leader(operator, api.ListRuns(), api.RunList)
         run_id = select_run([*run_list.runs, *run_list.queued_runs], run_prefix).run_id.hex()
-    follow_run(operator, run_id, step, awaits_queue=step is None and not run_prefix)
+    awaits_queue = step is None and not run_prefix
+    follow_run(operator, run_id, step, awaits_queue)
+    if awaits_queue and status.queued_run_ids:
+        for run in call_leader(operator, api.ListRuns(), api.RunList).runs:
+            if run.run_id.hex() in (run_id, *status.queued_run_ids) and not run.is_interrupted:
+                _check_validation(run.run_id.hex(), run.evaluation)
 
 
 def format_order_seed(seed: int) -> str:
@@ -70,12 +77,25 @@ def _report_past_run(runs: "list[PastRun]", run_id: str, step: int | None) -> No
         raise GpslError(f"the cluster no longer has run {run_id}")
     if run.is_interrupted and (step is None or run.step_count < step):
         raise GpslError(f"the run was stopped after step {run.step_count}")
-    if run.evaluation and run.evaluation.error:
-        print_lines(f"The final evaluation failed: {run.evaluation.error}", to_stderr=True)
     print_lines(
         f"Run {run.run_id.hex()} ended after step {run.step_count:,}, and another run has started.",
         *format_epoch_losses(run.epoch_losses),
     )
+    if step is None:
+        _check_validation(run.run_id.hex(), run.evaluation)
+
+
+def _check_validation(run_id: str, evaluation: "RecordEvaluation | None") -> None:
+    """Raise `GpslError` if the final `evaluation` has failed, or if missing data has left it empty."""
+    if evaluation is None:
+        return
+    error = evaluation.error
+    if not (error or evaluation.sample_count) and (
+        evaluation.missing_clients or evaluation.unreadable_samples
+    ):
+        error = "it has no sample, because they were unreadable or their clients did not answer"
+    if error:
+        raise GpslError(f"the final evaluation of run {run_id} failed: {error}")
 
 
 def _describe_blocking_refusal(step_count: int, leader: "LeaderStatus") -> str:
@@ -141,8 +161,6 @@ def follow_run(operator: "Operator", run_id: str, step: int | None, awaits_queue
                 raise GpslError(refusal)
             is_evaluating = leader.is_evaluating if leader else status.awaits_final_evaluation or refusal
             if is_current and run.phase == "finished" and not is_evaluating:
-                if run.evaluation and run.evaluation.error:
-                    print_lines(f"The final evaluation failed: {run.evaluation.error}", to_stderr=True)
                 break
             if run.validation_skips != reported_skips:
                 reported_skips = run.validation_skips
@@ -157,3 +175,5 @@ def follow_run(operator: "Operator", run_id: str, step: int | None, awaits_queue
                 print_lines(f"Replica {status.replica_id} leads: {status.problem}")
         time.sleep(POLL_INTERVAL_S)
     print_lines(format_progress(run), *format_losses(run))
+    if step is None or run.committed_steps < step:
+        _check_validation(run.run_id, run.evaluation)

@@ -226,14 +226,22 @@ def _format_prefetch(leader: "LeaderStatus") -> Iterator[str]:
         f"{prefetch.disk_bytes / 1e6:,.1f} MB on disk, {prefetch.memory_bytes / 1e6:,.1f} MB in memory"
     )
     yield f"Clients that have uploaded this whole epoch: {prefetch.uploaded_client_count:,}"
+    if prefetch.lost_at_step is not None:
+        yield (
+            f"No replica had a stored row when the leader was elected, after step {prefetch.lost_at_step:,}: "
+            "any untrained rows were lost, and their clients upload them again"
+        )
     if prefetch.awaited_replica_ids:
         replica_ids = ", ".join(map(str, prefetch.awaited_replica_ids))
         yield f"The state of the copy is unknown until these replicas report their rows: {replica_ids}"
     elif prefetch.backup_id is not None and prefetch.uncopied_bytes:
         size = f"{max(prefetch.uncopied_bytes / 1e6, 0.1):,.1f} MB"
         yield f"The copy on replica {prefetch.backup_id} is incomplete: it or the leader lacks {size}"
+    elif prefetch.backup_id is not None and prefetch.copied_bytes:
+        size = f"{max(prefetch.copied_bytes / 1e6, 0.1):,.1f} MB"
+        yield f"The copy on replica {prefetch.backup_id} is complete: it has {size}"
     elif prefetch.backup_id is not None:
-        yield f"The copy on replica {prefetch.backup_id} is complete"
+        yield "No replica's disk has a row that is yet to be used, so no copy exists"
     elif prefetch.uncopied_bytes:
         yield "No follower has a copy of these rows"
     if prefetch.disk_problem:

@@ -137,6 +137,8 @@ class PrefetchStatus(msgspec.Struct):
     """The clients that owe no row of the current epoch or, before it opens, of the first one."""
     awaited_replica_ids: tuple[int, ...] = ()
     """The followers that have yet to report their rows, after an election or a restart."""
+    lost_at_step: int | None = None
+    """The committed steps at the leader's election, if no replica had a row then."""
 
 
 class LeaderStatus(msgspec.Struct):

@@ -7,6 +7,7 @@ from random import Random
 import msgspec
 import pytest
 
+from gpsl.cli.status import format_status
 from gpsl.ledger.commands import VALIDATION_EPOCH
 from gpsl.protocol import operator_messages as api
 from gpsl.replica.coordinator.prefetch import copy_coverage, disk_monitor
@@ -145,6 +146,16 @@ def test_status_allows_a_restart_only_while_two_replicas_have_the_rows(store):
         holders = store.list_holders()
         assert len(holders) >= 2
         restart_node(store.cluster.random.choice(holders))
+
+
+@pytest.mark.parametrize(("roles", "is_lost"), [(["leader"], False), (["leader", "backup", "other"], True)])
+def test_status_reports_a_lost_store(store, roles, is_lost):
+    for role in roles:
+        restart_node(getattr(store, role))
+    store.scheduler.run_for(15.0)
+    store.wait_until(store.is_safe_to_restart)
+    text = "\n".join(format_status(dict.fromkeys(range(3), ""), {0: get_status(store.cluster.get_leader())}))
+    assert ("rows were lost" in text, "is complete" in text) == (is_lost, not is_lost)
 
 
 def test_former_leader_deletes_its_rows_once_two_others_have_them(store):

@@ -1,5 +1,6 @@
 """Chooses the command that ends a wait for clients before its timeout, which is 24 hours with a row store."""
 
+import re
 from collections.abc import Set
 from typing import NamedTuple
 
@@ -11,6 +12,8 @@ MIN_WAIT_S = 10.0
 """Clients reconnect within this time after a failover or a restart."""
 MIN_CONNECTED_WAIT_S = 60.0
 """Applies to clients that have a session and no problem, because they may be loading samples."""
+_LOST_COMMITS = re.compile(r"\b(this|the) client saw\b")
+"""Matches the problems of `gpsl.client.connection` and the gateway's refusal. They have no error code."""
 
 
 class Remedy(NamedTuple):
@@ -40,6 +43,24 @@ def find_remedy(leader: RunLeader, awaited_clients: Set[int], waiting_s: float) 
     if not (absent_clients or retried_counts) and awaited_clients <= leader.reports.get_retrying_clients():
         return NO_REMEDY  # Their retries are accepted, or have just begun.
     return Remedy("`gpsl clients drop` ends the wait")
+
+
+def describe_lost_commits(leader: RunLeader, blocking_clients: Set[int]) -> str:
+    """Return the way on if the run needs clients that saw commits which its ledger lacks.
+
+    Those clients never join this run again, so accepting their loss would drop all of their samples.
+    """
+    problems = leader.membership.problems
+    refusing_clients = {
+        client for client in blocking_clients if _LOST_COMMITS.search(problems.get(client, ""))
+    }
+    if not refusing_clients:
+        return ""
+    return (
+        f"{len(refusing_clients):,} of its clients refuse this run: they saw commits that the leader does "
+        "not have, as after a restore from a backup. If a newer backup exists, restore it. Otherwise run "
+        "`gpsl export`, `gpsl run stop`, and `gpsl run start --initial-weights` with the exported file"
+    )
 
 
 def describe_remedy(run: RunState, remedy: Remedy) -> str:

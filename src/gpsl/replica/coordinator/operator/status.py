@@ -14,7 +14,12 @@ from gpsl.protocol import operator_messages as api
 from gpsl.protocol.validation_skips import describe_skips
 from gpsl.replica.coordinator.evaluation import find_unevaluated_checkpoint
 from gpsl.replica.coordinator.membership.drop_guard import GuardedLoss
-from gpsl.replica.coordinator.operator.remedies import NO_REMEDY, describe_remedy, find_remedy
+from gpsl.replica.coordinator.operator.remedies import (
+    NO_REMEDY,
+    describe_lost_commits,
+    describe_remedy,
+    find_remedy,
+)
 from gpsl.replica.coordinator.run_leader import RunLeader
 from gpsl.replica.messages.gateway_messages import ClientProfile
 from gpsl.schedule.windows import RunLength
@@ -88,14 +93,19 @@ def build_leader_status(state: ClusterState, leader: RunLeader, has_validation: 
         *leader.reports.get_guarded_losses(),
     ]
     guarded_losses = sorted(filter(None, losses), key=lambda loss: not loss.sealed_attempt)
+    blocking_clients = {*awaited_clients, *(c for loss in guarded_losses for c in loss.absent_clients)}
+    lost_commits = "" if state.run.is_stopped else describe_lost_commits(leader, blocking_clients)
+    if lost_commits:
+        guarded_losses = []
     blocked_reasons = [
+        lost_commits,
         guarded_losses[0].reason if guarded_losses else "",
         leader.opener.pool_problem,
         _describe_outliers([names[client] for client in leader.reports.get_outlier_clients()]),
     ]
     conflicts = dict.fromkeys(leader.arbiter.get_conflicting_clients(), wire.SECOND_PROCESS_DETAIL)
     problems = leader.lookahead.validation.get_problems() | leader.membership.problems | conflicts
-    remedy = NO_REMEDY if guarded_losses else find_remedy(leader, awaited_clients, waiting_s)
+    remedy = NO_REMEDY if guarded_losses or lost_commits else find_remedy(leader, awaited_clients, waiting_s)
     max_sample_counts = np.array(list(state.run.max_sample_counts.values()))
     length = RunLength(
         state.run.settings.training.batch_size, int(max_sample_counts.sum()), state.run.total_steps
@@ -161,6 +171,7 @@ def _build_prefetch_status(leader: RunLeader, names: list[str]) -> api.PrefetchS
         copy.uncopied_bytes,
         meter.uploaded_client_count,
         copy.awaited_ids,
+        copy.lost_at_step,
     )
 
 

@@ -65,6 +65,8 @@ class CopyStatus(NamedTuple):
     """As in `Coverage`."""
     awaited_ids: tuple[int, ...] = ()
     """The followers that may have rows and have not reported them."""
+    lost_at_step: int | None = None
+    """The committed steps at this leader's election, if no replica had a row then."""
 
 
 @dataclasses.dataclass
@@ -114,6 +116,10 @@ class RowCopier:
         self._deletion_times: dict[int, float] = {}
         """By follower, the `leader_time` of an inventory with `is_redundant` that it has not acknowledged."""
         self._removal_gate = RemovalGate()
+        self._empty_election: tuple[bytes, int] | None = None
+        """The run and its step at this leader's election, until any replica turns out to have had rows."""
+        self._reported_ids: set[int] = set()
+        """The replicas that have sent an inventory since the election."""
 
     def get_released_version(self) -> int | None:
         """See `ReportHealth.released_version`."""
@@ -132,7 +138,10 @@ class RowCopier:
             lost_ids.update(self._peers.keys() & {self._leader_id})  # Its machine may be gone.
             self._leader_id, self.backup_id, self._inventory_time = leader_id, None, now
             self.status, self._elected_at, self._removal_gate = CopyStatus(), now, RemovalGate()
-            self._leader_time, self._deletion_times = 0.0, {}
+            self._leader_time, self._deletion_times, self._reported_ids = 0.0, {}, set()
+            self._empty_election = None
+            if run and run.has_stored_windows and not any(s.stored for s in self._store.streams.values()):
+                self._empty_election = run.run_id, run.step_count
             if leader_id not in (None, self._replica_id):
                 self._store.delete_memory_only_rows()
         for replica_id in sorted(lost_ids):
@@ -190,6 +199,9 @@ class RowCopier:
         peer.is_current = inventory.leader_id == self._replica_id
         self._report_times[event.replica_id] = peer.heard_at
         peer.streams = {copy.key: copy for copy in inventory.streams}
+        if event.replica_id not in self._reported_ids and inventory.byte_count:
+            self._empty_election = None
+        self._reported_ids.add(event.replica_id)
         if inventory.leader_time < self._deletion_times.get(event.replica_id, -math.inf):
             peer.clear_rows()
         else:
@@ -290,11 +302,19 @@ class RowCopier:
         backup = {} if self.backup_id is None else followers.get(self.backup_id, {})
         has_other_voter = replicas.voter_ids != (self._replica_id,)
         coverage = measure_coverage(run, self._store, followers, backup if has_other_voter else None)
+        run_id, lost_at_step = self._empty_election or (b"", None)
+        if run_id != run.run_id or awaited_ids:
+            lost_at_step = None
+        elif self.status.lost_at_step is None:
+            logger.warning(
+                "no replica has a stored row after step %d; the clients upload again", lost_at_step
+            )
         self.status = CopyStatus(
             None if awaited_ids else self.backup_id,
             coverage.copied_bytes,
             coverage.uncopied_bytes,
             awaited_ids,
+            lost_at_step,
         )
         leaving_ids = set(peer_ids).difference(replicas.voter_ids)
         if replicas.phase == "leaving" and leaving_ids.isdisjoint(awaited_ids):

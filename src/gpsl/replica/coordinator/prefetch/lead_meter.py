@@ -71,7 +71,7 @@ class LeadMeter:
             if (step_count := row_count / run.settings.training.batch_size) < remaining_steps:
                 leads.append((int(step_count), client))
         self.limiting_clients = heapq.nsmallest(MAX_LIMITING_CLIENTS, leads)
-        self.lead_steps = min(leads)[0] if leads else remaining_steps
+        self.lead_steps = min(leads)[0] if leads else remaining_steps * bool(pool_size)
         if not run.is_paused:
             self._unrecorded_leads.append(self.lead_steps)
             self._limit_counts.update(client for _, client in self.limiting_clients[:1])
