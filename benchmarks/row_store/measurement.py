@@ -132,11 +132,8 @@ async def lose_leader(cluster, status):
 
 async def compute_weights_digest(operator):
     checkpoint = (await operator.call_leader(api.ListRuns(), api.RunList)).runs[-1].checkpoints[-1]
-    state, digest = (
-        await operator.call_leader(api.ReadBlob(checkpoint.state_digest), api.Blob),
-        hashlib.sha256(),
-    )
-    for state_dict in read_state_dicts(state.content):
+    state, digest = await operator.read_state(checkpoint), hashlib.sha256()
+    for state_dict in read_state_dicts(state):
         for _, tensor in sorted(state_dict.items()):
             digest.update(tensor.numpy().tobytes())
     return digest.hexdigest()[:16]

@@ -248,10 +248,12 @@ class CollectingOperator:
             raise RequestFailedError("the blob is missing")
         return api.Blob(memoryview(checkpoint.state_digest), checkpoint)
 
+    read_state = Operator.read_state
+
 
 def test_export_reads_the_last_state_although_each_commit_releases_one():
     _, checkpoint, state = uvloop.run(fetch_state(CollectingOperator(True), "", None))
-    assert (checkpoint.step, state) == (2, b"\x02")
+    assert (checkpoint.step, state.index_blob) == (2, b"\x02")
     with pytest.raises(GpslError, match="the blob is missing"):
         uvloop.run(fetch_state(CollectingOperator(False), "", None))
 

@@ -274,7 +274,7 @@ class Cluster:
         status = self.wait_until(lambda status: status.run.phase == expected_phase)
         assert not status.run.error, status.run.error
         checkpoint = self.call_leader(api.ListRuns(), api.RunList).runs[-1].checkpoints[-1]
-        state = self.call_leader(api.ReadBlob(checkpoint.state_digest), api.Blob).content
+        state = self.run(self.operator.read_state(checkpoint))
         entries = self.run(self.operator.read_ledger())
         weights = prefix_state_dicts(*read_state_dicts(state))
         result = read_run(entries, self.directory.records, self.run_id, weights)

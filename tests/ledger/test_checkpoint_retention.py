@@ -40,7 +40,9 @@ def test_only_the_newest_checkpoints_and_the_last_state_keep_their_blobs(interva
         checkpoint_interval_steps=interval_steps, keep_checkpoints=kept_count
     )
     assert run.checkpoints == complete_run.checkpoints[-kept_count:]
-    state_digests = [checkpoint.state_digest for checkpoint in summarize_run(run).checkpoints]
+    state_digests = [
+        digest for x in summarize_run(run).checkpoints for digest in (x.state_digest, *x.state_parts)
+    ]
     assert reference_counts == Counter([*state_digests, *run.weights_digests])
 
 

@@ -67,8 +67,8 @@ def test_value_that_needs_pickle_is_refused_by_type():
 
 
 def test_later_format_is_refused():
-    with pytest.raises(GpslError, match="format 7"):
-        decode_state(msgspec.msgpack.encode([7, {}]))
+    with pytest.raises(GpslError, match="format 8"):
+        decode_state(msgspec.msgpack.encode([8, {}]))
 
 
 @pytest.mark.parametrize("dtype", DTYPES)

@@ -57,6 +57,14 @@ class LowRateTask(SyntheticTask):
         return torch.optim.Adam(parameters, 1e-5)
 
 
+class LargeServerTask(LowRateTask):
+    def build_server_model(self):
+        model = super().build_server_model()
+        model.register_buffer("table", torch.zeros(2**19))
+        model.register_forward_hook(lambda module, *_: module.table.add_(1).numel() and None)
+        return model
+
+
 class UnfreezingTask(LowRateTask):
     def build_scheduler(self, optimizer, total_steps):
         return torch.optim.lr_scheduler.LambdaLR(optimizer, lambda step: float(step >= total_steps // 2))
@@ -191,9 +199,9 @@ def test_snapshot_of_the_server_half_is_measured_separately(monkeypatch):
         "save_server_state",
         lambda *arguments: (advance_clock(5), save_server_state(*arguments)),
     )
-    measured = costs.measure_task(build_request(f"{__name__}:LowRateTask")).costs
+    measured = costs.measure_task(build_request(f"{__name__}:LargeServerTask")).costs
     assert (measured.snapshot_s, measured.window_s) == pytest.approx((5, 0), abs=0.001)
-    assert measured.state_bytes / 2 < measured.state_prefix_bytes < measured.state_bytes
+    assert measured.state_bytes / 2 < measured.early_state_bytes < measured.state_bytes
 
 
 class BatchNormTask(SyntheticTask):

@@ -170,7 +170,7 @@ def test_server_state_is_copied_and_written_during_the_backward_phase(trains_cli
         snapshot_s=2,
         disk_s_per_byte=1,
         state_bytes=4,
-        state_prefix_bytes=3,
+        early_state_bytes=3,
     )
     actual = estimate_timing(build_workload(), [WindowPlan(1, 0, trains_client)] * 5, costs)
     assert (actual.train_s, actual.busy_s["the replicas' disks"]) == pytest.approx((5 * expected_s, 5 * 4))

@@ -27,6 +27,7 @@ if TYPE_CHECKING:
     from gpsl.ledger.commands import RecordEvaluation
     from gpsl.ledger.run_state import Checkpoint
     from gpsl.ledger.state import PastRun
+    from gpsl.model.state.codec import EncodedState
 
 
 def run_export(
@@ -77,7 +78,7 @@ def run_export(
 def _write_weights(
     run: "PastRun",
     checkpoint: "Checkpoint",
-    state: memoryview,
+    state: "EncodedState",
     target: Path,
     is_prefixed: bool,
     allows_changed_task: bool,
@@ -103,7 +104,7 @@ def _write_weights(
     export_weights(state, checkpoint.step, target, task, checkpoint.is_exact)
 
 
-def _check_task_code(task_name: str, state: memoryview, step: int) -> None:
+def _check_task_code(task_name: str, state: "EncodedState", step: int) -> None:
     from gpsl.model.state.codec import decode_state
     from gpsl.model.task_modules import TASK_MODULES
     from gpsl.replica.trainer.state.built_values import read_built_values
@@ -117,7 +118,7 @@ def _check_task_code(task_name: str, state: memoryview, step: int) -> None:
         )
 
 
-def _check_task_data(task_name: str, state: memoryview, step: int) -> None:
+def _check_task_data(task_name: str, state: "EncodedState", step: int) -> None:
     from gpsl.model.state.codec import decode_state
     from gpsl.replica.trainer.state.built_values import read_built_values
 
@@ -130,7 +131,7 @@ def _check_task_data(task_name: str, state: memoryview, step: int) -> None:
 
 async def fetch_state(
     operator: "Operator", run_prefix: str, step: int | None
-) -> "tuple[PastRun, Checkpoint, memoryview]":
+) -> "tuple[PastRun, Checkpoint, EncodedState]":
     from gpsl.deployment.operator import RequestFailedError
     from gpsl.protocol import operator_messages as api
 
@@ -140,12 +141,8 @@ async def fetch_state(
         with contextlib.suppress(RequestFailedError):  # It is a past run, or the leader's copy is corrupt.
             blob = await operator.call_leader(api.ReadLastState(run.run_id), api.Blob)
             assert blob.checkpoint
-            return run, blob.checkpoint, blob.content
-    return (
-        run,
-        checkpoint,
-        (await operator.call_leader(api.ReadBlob(checkpoint.state_digest), api.Blob)).content,
-    )
+            return run, blob.checkpoint, blob.split_state(blob.checkpoint)
+    return run, checkpoint, await operator.read_state(checkpoint)
 
 
 def _find_best_step(operator: "Operator", run_prefix: str, metric: str) -> tuple[str, int]:

@@ -15,11 +15,13 @@ from gpsl.deployment.bundle import Bundle
 from gpsl.deployment.revocation_file import RevocationFile
 from gpsl.deployment.versions import VersionMismatchError, check_version
 from gpsl.errors import GpslError
+from gpsl.ledger.run_state import Checkpoint
 from gpsl.protocol import operator_messages as api
 from gpsl.protocol.client_messages import HELLO, Heartbeat, Refusal, RevocationUpdate
 from gpsl.transport.connection import Connection
 from gpsl.transport.dialing import Connector
 from gpsl.transport.framing import UnknownMessage
+from gpsl.transport.shared_buffer import StateWithParts
 from gpsl.transport.silence import SilenceTimer
 from gpsl.transport.tls import build_client_context, get_peer_identity
 
@@ -78,7 +80,7 @@ class Operator:
             if isinstance(message, api.BlobPart | api.Blob):
                 content.extend(message.content)
             if isinstance(message, api.Blob):
-                outcomes.put_nowait(api.Blob(memoryview(content), message.checkpoint))
+                outcomes.put_nowait(msgspec.structs.replace(message, content=memoryview(content)))
             elif isinstance(message, RevocationUpdate):
                 if self.revocation_file:
                     self.revocation_file.add_list(message.signed)
@@ -185,6 +187,10 @@ class Operator:
         raise NoLeaderError(
             f"no leader answered within {self.timeout_s:g} s: {self._describe_polled_statuses()}{hint}"
         )
+
+    async def read_state(self, checkpoint: Checkpoint) -> StateWithParts:
+        request = api.ReadBlob(checkpoint.state_digest, checkpoint.state_parts)
+        return (await self.call_leader(request, api.Blob)).split_state(checkpoint)
 
     async def describe_replicas(self) -> str:
         await self.get_statuses()

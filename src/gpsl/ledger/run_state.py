@@ -34,6 +34,12 @@ class Checkpoint(msgspec.Struct, frozen=True):
     state_digest: bytes
     is_exact: bool = True
     """`RunState.is_exact` at this step."""
+    state_parts: tuple[bytes, ...] = ()
+
+
+def list_state_blobs(checkpoints: list[Checkpoint]) -> list[bytes]:
+    """Each checkpoint has its own reference to a part that several share."""
+    return [digest for item in checkpoints for digest in (item.state_digest, *item.state_parts)]
 
 
 class RunState(msgspec.Struct):
@@ -74,6 +80,7 @@ class RunState(msgspec.Struct):
     weights_digests: list[bytes] = []
     """The versions of the client-side weights, from that of the first planned window to the newest."""
     state_digest: bytes = b""
+    state_parts: tuple[bytes, ...] = ()
     checkpoints: list[Checkpoint] = []
     mean_loss: float | None = None
     build: commands.Build | None = None
@@ -229,7 +236,9 @@ class RunState(msgspec.Struct):
     @property
     def latest_checkpoint(self) -> Checkpoint:
         """The last committed state. The next commit releases it unless it is in `checkpoints`."""
-        return Checkpoint(self.step_count, self.window_count, self.state_digest, self.is_exact)
+        return Checkpoint(
+            self.step_count, self.window_count, self.state_digest, self.is_exact, self.state_parts
+        )
 
     @property
     def is_epoch_provisional(self) -> bool:

@@ -13,7 +13,7 @@ import numpy as np
 from gpsl.ledger import commands
 from gpsl.ledger.epoch_loss import EpochLoss
 from gpsl.ledger.revocation_order import find_unordered_serials
-from gpsl.ledger.run_state import Checkpoint, Effects, RunState
+from gpsl.ledger.run_state import Checkpoint, Effects, RunState, list_state_blobs
 from gpsl.ledger.transitions import apply_run_command
 from gpsl.settings import RunSettings
 
@@ -379,14 +379,14 @@ class ClusterState(msgspec.Struct):
             self.suspended_run = None
         if self.run and self.run.run_id == run_id:
             assert self.run.is_finished
-            yield from (checkpoint.state_digest for checkpoint in summarize_run(self.run).checkpoints)
+            yield from list_state_blobs(summarize_run(self.run).checkpoints)
             yield from self.run.list_result_blobs()
             self.run.samples_digest = b""
             self.run.is_deleted, self.run.is_stopped, self.run.checkpoints = True, True, []
         run_ids = [*(past.run_id for past in self.past_runs), self.run.run_id if self.run else b""]
         for index, past in enumerate(self.past_runs):
             if past.run_id == run_id or (past.abandonment and run_ids[index + 1] == run_id):
-                yield from (*(checkpoint.state_digest for checkpoint in past.checkpoints), *past.other_blobs)
+                yield from (*list_state_blobs(past.checkpoints), *past.other_blobs)
                 self.past_runs[index] = msgspec.structs.replace(
                     past, checkpoints=[], other_blobs=(), is_deleted=True
                 )

@@ -9,7 +9,7 @@ import safetensors.torch
 import torch
 
 from gpsl.model.loading import convert_task_errors
-from gpsl.model.state.codec import decode_state
+from gpsl.model.state.codec import EncodedState, decode_state
 from gpsl.model.state.stored_aliases import replace_copies
 from gpsl.model.task import Task, prefix_state_dicts
 from gpsl.model.tensors import encode_tensor
@@ -20,7 +20,7 @@ CONVERTER_KEY = "converted_by"
 _StateDicts = tuple[dict[str, torch.Tensor], dict[str, torch.Tensor]]
 
 
-def read_state_dicts(state: bytes | memoryview) -> _StateDicts:
+def read_state_dicts(state: EncodedState) -> _StateDicts:
     return select_inference_weights(decode_state(state))
 
 
@@ -45,7 +45,7 @@ def _replace_tensors(state: dict[str, Any], replacements: dict[str, torch.Tensor
 
 
 def export_weights(
-    state: bytes | memoryview, step: int, path: Path, task: Task | None = None, is_exact: bool | None = None
+    state: EncodedState, step: int, path: Path, task: Task | None = None, is_exact: bool | None = None
 ) -> None:
     """Write the weights under the keys of `task.export_state_dict`, or under `client.` and `server.`.
 
@@ -78,7 +78,7 @@ def read_header(content: bytes) -> tuple[dict[str, Any], int]:
     return json.loads(content[8 : 8 + header_size]), header_size
 
 
-def _has_converted_values(task: Task, exported: dict[str, torch.Tensor], state: bytes | memoryview) -> bool:
+def _has_converted_values(task: Task, exported: dict[str, torch.Tensor], state: EncodedState) -> bool:
     """A cast and a new key are no conversion, unless the keys only change places."""
     if type(task).export_state_dict is Task.export_state_dict:
         return False

@@ -130,11 +130,12 @@ class WeightsCodec:
         sizes = [-(-t.nbytes // _ALIGNMENT_BYTES) * _ALIGNMENT_BYTES for t in self._tensors.values()]
         self._staging = bytearray(sum(sizes))
         self._offsets = list(itertools.accumulate(sizes, initial=0))
-        staging = torch.from_numpy(np.frombuffer(self._staging, np.uint8))
-        self._pairs = [
-            (staging[offset : offset + tensor.nbytes].view(tensor.dtype).view(tensor.shape), tensor)
-            for offset, tensor in zip(self._offsets, self._tensors.values(), strict=False)
-        ]
+        self._host_bytes = torch.from_numpy(np.frombuffer(self._staging, np.uint8))
+        device = next((tensor.device for tensor in self._tensors.values()), self._host_bytes.device)
+        self._device_bytes = self._host_bytes.to(device)
+        """One transfer moves all tensors. On the CPU this is `_host_bytes`, and PyTorch skips the copy."""
+        self._pairs = list(zip(self._split_bytes(self._device_bytes), self._tensors.values(), strict=True))
+        self._host_views = self._split_bytes(self._host_bytes)
 
     def encode_weights(self, average: Mapping[str, torch.Tensor] | None = None) -> bytes:
         self._stage_tensors()
@@ -144,12 +145,13 @@ class WeightsCodec:
         for key, (view, _) in zip(self._tensors, self._pairs, strict=True):
             if key in average:
                 view.copy_(average[key])
+        self._host_bytes.copy_(self._device_bytes)
         return weights + self._staging
 
     def decode_weights(self, weights: bytes | memoryview) -> dict[str, torch.Tensor]:
         """Return the tensors of `weights` by key, without loading them. The next call overwrites them."""
         memoryview(self._staging)[:] = weights[: len(self._staging)]
-        tensors = {key: view for key, (view, _) in zip(self._tensors, self._pairs, strict=True)}
+        tensors = dict(zip(self._tensors, self._host_views, strict=True))
         return tensors | {alias: tensors[key] for alias, key in self._aliases.items()}
 
     def get_validation_weights(self, weights: memoryview) -> memoryview:
@@ -158,6 +160,7 @@ class WeightsCodec:
 
     def load_weights(self, weights: bytes | memoryview) -> None:
         memoryview(self._staging)[:] = weights[: len(self._staging)]
+        self._device_bytes.copy_(self._host_bytes)
         for view, tensor in self._pairs:
             tensor.data.copy_(view)
 
@@ -173,3 +176,10 @@ class WeightsCodec:
     def _stage_tensors(self) -> None:
         for view, tensor in self._pairs:
             view.copy_(tensor.data)
+        self._host_bytes.copy_(self._device_bytes)
+
+    def _split_bytes(self, content: torch.Tensor) -> list[torch.Tensor]:
+        return [
+            content[offset : offset + tensor.nbytes].view(tensor.dtype).view(tensor.shape)
+            for offset, tensor in zip(self._offsets, self._tensors.values(), strict=False)
+        ]

@@ -220,7 +220,7 @@ def _measure_batch(
         weight_gradient_bytes=trainer.gradient_format.encoded_bytes,
         state_bytes=exact_state_bytes,
         stale_state_bytes=trainer.state_bytes - exact_state_bytes,
-        state_prefix_bytes=trainer.state_prefix_bytes,
+        early_state_bytes=trainer.early_state_bytes,
     )
     thread_count = pipeline.get_trainer_threads(training)
     return Measurement(costs, sizes, step_s, trainer.prepared.has_validation, thread_count)

@@ -70,7 +70,7 @@ class Costs:
     state_bytes: int = 0
     stale_state_bytes: int = 0
     """What the client-side update of a window with staleness adds to that."""
-    state_prefix_bytes: int = 0
+    early_state_bytes: int = 0
     """The server half's part of `state_bytes`, which can be replicated during the backward phase."""
 
     def get_client_s(self, is_backward: bool) -> float:
@@ -293,14 +293,14 @@ class _Simulation:
             holder = clients[quotas.argmax()] if is_pipelined else self._clients.find_nearest_client(clients)
             time_s = self._clients.answer_key_request(time_s, holder)
         self._last_gradients_s = max(self._last_gradients_s, time_s, copied_s)
-        replicate_prefix = functools.partial(self._replicate_prefix, self._last_gradients_s)
-        self._schedule_phase(copied_s, window, replicate_prefix)
+        replicate_early_parts = functools.partial(self._replicate_early_parts, self._last_gradients_s)
+        self._schedule_phase(copied_s, window, replicate_early_parts)
 
-    def _replicate_prefix(self, gradients_s: float, time_s: float, window: int) -> None:
-        """Only the oldest window that waits for gradients, which arrive at `gradients_s`, sends a prefix."""
+    def _replicate_early_parts(self, gradients_s: float, time_s: float, window: int) -> None:
+        """Only the oldest window that waits for gradients, which arrive at `gradients_s`, sends them."""
         costs = self._costs
         state_bytes = costs.state_bytes + costs.stale_state_bytes * _has_staleness(self._windows[window][0])
-        byte_count = costs.state_prefix_bytes * (window == min(self._trained_at_s, default=None))
+        byte_count = costs.early_state_bytes * (window == min(self._trained_at_s, default=None))
         if byte_count:
             self._write_state(time_s, window, byte_count, 0.0)
         sum_gradients = functools.partial(self._sum_gradients, state_bytes - byte_count)

@@ -3,6 +3,7 @@
 Without a new `PROTOCOL_VERSION`, a message may only gain fields and values (see deployment/versions.py).
 """
 
+import itertools
 from collections.abc import Callable, Iterator
 from datetime import datetime
 from typing import Literal
@@ -29,6 +30,7 @@ from gpsl.settings import (
     WindowSchedule,
 )
 from gpsl.transport.framing import Message, UnknownMessage
+from gpsl.transport.shared_buffer import StateWithParts
 
 RunPhase = Literal["starting", "training", "evaluating", "off_hours", "paused", "finished", "stopped"]
 RegistrationPurpose = Literal["add", "renew", "admit"]
@@ -279,6 +281,8 @@ class ReadLedger(Message, tag="ReadLedger"):
 
 class ReadBlob(Message, tag="ReadBlob"):
     digest: bytes
+    part_digests: tuple[bytes, ...] = ()
+    """Further blobs, whose content follows."""
 
 
 # Requests that only the leader answers. A majority first confirms its term, and a change also commits.
@@ -446,6 +450,17 @@ class Blob(Message, tag="Blob"):
     content: memoryview
     checkpoint: Checkpoint | None = None
     """Set in the reply to `ReadLastState`, whose content the gateway adds."""
+    part_sizes: tuple[int, ...] = ()
+    """Those of the blobs after the first one in `content`: the `part_digests`, or the checkpoint's parts."""
+
+    def split_state(self, checkpoint: Checkpoint) -> StateWithParts:
+        offsets = list(
+            itertools.accumulate(self.part_sizes, initial=len(self.content) - sum(self.part_sizes))
+        )
+        parts = (self.content[start:end] for start, end in itertools.pairwise(offsets))
+        return StateWithParts(
+            self.content[: offsets[0]], dict(zip(checkpoint.state_parts, parts, strict=True))
+        )
 
 
 IdentifiedRequest = RunRequest | RegisterClients | RevokeClient

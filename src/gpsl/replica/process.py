@@ -396,7 +396,7 @@ class _ReplicaProcess:
         connection = Connection(
             buffers.build_decoder(message_type), handle_message, lambda _: self._end(child)
         )
-        connection.encoder = buffers.encoder
+        connection.encoder = buffers
         self._children[child.name] = child, connection
         return connection
 

@@ -28,6 +28,7 @@ from gpsl.model.loading import (
     select_device,
 )
 from gpsl.model.splitting.model_part import ModelPart
+from gpsl.model.state.codec import EncodedState
 from gpsl.processes import count_usable_cores, run_event_loop
 from gpsl.protocol import operator_messages as api
 from gpsl.replica.trainer.state.exporting_task import load_exporting_task
@@ -59,7 +60,7 @@ DEADLOCK_GRACE_S = 10.0
 class _Outcome:
     run: api.RunStatus
     entries: list[Entry]
-    state: memoryview
+    state: EncodedState
     is_exact: bool
     finished_at: float | None
     details: dict[str, Any]
@@ -213,7 +214,7 @@ class _Launcher:
         if run.committed_steps == 0:
             raise GpslError("the run ended without a step")
         checkpoint = (await operator.call_leader(api.ListRuns(), api.RunList)).runs[-1].checkpoints[-1]
-        state = (await operator.call_leader(api.ReadBlob(checkpoint.state_digest), api.Blob)).content
+        state = await operator.read_state(checkpoint)
         details = {
             "faults_fired": injector.fired_count,
             "cores": count_usable_cores(),

@@ -16,9 +16,10 @@ from gpsl.protocol.fixed_point import GradientFormat, encode_sum
 from gpsl.replica.messages import trainer_messages as messages
 from gpsl.replica.messages.window_buffer import WindowBuffer, WindowShape, WindowSpan
 from gpsl.replica.trainer.core import Trainer
-from gpsl.replica.trainer.state.model_half import _are_finite
+from gpsl.replica.trainer.state.finiteness import are_finite
 from gpsl.settings import PipelineSettings, RunSettings, TrainingSettings
 from gpsl.transport.arena import Arena
+from gpsl.transport.shared_buffer import StateWithParts
 from tests.training.reference import (
     assert_weights_close,
     split_into_windows,
@@ -55,10 +56,8 @@ class SplitRun:
         self.replies, self.attempt, self.completed_steps = [], 0, 0
         self.replace_trainer()
         (initialized,) = self.send_request(messages.Initialize(0, self.pipeline, STEP_COUNT, None))
-        self.versions, self.state = (
-            [memoryview(initialized.weights.content)],
-            memoryview(initialized.state.content),
-        )
+        self.versions = []
+        self.commit_state(initialized)
         self.restore_state()
 
     def send_request(self, request):
@@ -72,12 +71,23 @@ class SplitRun:
 
     def build_trainer(self, device):
         def collect_reply(reply):
-            if isinstance(reply, messages.StatePrefix):
-                self.prefix = reply
+            if isinstance(reply := reply() if callable(reply) else reply, messages.EarlyStateParts):
+                self.early_parts = reply.parts
             else:
-                self.replies.append(reply() if callable(reply) else reply)
+                self.replies.append(reply)
 
-        return Trainer(device, collect_reply, ARENA, lambda _: self.state)
+        return Trainer(device, collect_reply, ARENA, self.read_blob)
+
+    def read_blob(self, digest):
+        if not isinstance(self.state, StateWithParts):
+            return self.state
+        return self.state.index_blob if digest == DIGEST else self.state.parts[digest]
+
+    def commit_state(self, reply):
+        self.versions.append(memoryview(reply.weights.content))
+        parts = {key: bytes(content or self.state.parts[key]) for key, content in reply.state_parts}
+        index = memoryview(reply.state.content)
+        self.state = StateWithParts(index, parts) if parts else index
 
     def replace_trainer(self):
         self.trainer = self.build_trainer(CPU)
@@ -118,13 +128,7 @@ class SplitRun:
         (reply,) = self.send_request(
             messages.ApplyGradient(self.attempt, len(self.versions) - 1, [0], gradient_format)
         )
-        self.versions.append(memoryview(reply.weights.content))
-        self.state = memoryview(reply.state.content)
-        prefix_bytes = self.prefix.byte_count
-        assert (self.prefix.training_pass, self.prefix.window) == (reply.training_pass, reply.window)
-        assert (
-            prefix_bytes < len(self.state) and self.prefix.content[:prefix_bytes] == self.state[:prefix_bytes]
-        )
+        self.commit_state(reply)
         self.completed_steps += len(batches)
 
     def train_windows(self, lengths=(1,) * STEP_COUNT, before_window=lambda run: None):
@@ -260,10 +264,10 @@ def test_diverging_training_fails_and_leaves_a_finite_state():
 @pytest.mark.parametrize("dtype", [torch.float16, torch.float32, torch.complex64])
 def test_values_whose_sum_overflows_are_finite(dtype):
     values = torch.full((4,), torch.finfo(dtype).max, dtype=dtype)
-    assert _are_finite([values, values.to_sparse(), values[0], None])
+    assert are_finite([values, values.to_sparse(), values[0], None])
     for value in (torch.inf, -torch.inf, torch.nan):
         values[0] = value
-        assert not any(_are_finite([tensor]) for tensor in (values, values.to_sparse(), values[0]))
+        assert not any(are_finite([tensor]) for tensor in (values, values.to_sparse(), values[0]))
 
 
 @pytest.mark.parametrize("scheduler", ["one_cycle", "cosine"])

@@ -26,6 +26,15 @@ def build_blobs(state):
     return build_blob([state[:4]]), build_blob([state])
 
 
+def build_parts(state):
+    """All states have the first part, and about half of them share the second with their predecessor."""
+    return [
+        build_blob([b"frozen"]),
+        build_blob([b"parity %d" % (sum(bytes(state)) % 2)]),
+        build_blob([b"part", state]),
+    ]
+
+
 class HashTrainer:
     def __init__(self, send, has_validation, arena, read_blob):
         self._arena = arena
@@ -43,7 +52,13 @@ class HashTrainer:
             is_evaluation = isinstance(request, messages.BeginEvaluation)
             self._training_pass = self._training_pass if is_evaluation else None
             request_id = request.evaluation_id if is_evaluation else request.training_pass
-            self._send(messages.StateUnreadable(request_id, str(error)))
+            self._send(messages.StateUnreadable(request_id, str(error), error.digest))
+
+    def _read_state(self, digest):
+        state = self._read_blob(digest)
+        for part in build_parts(state):
+            self._read_blob(part.digest)
+        return state
 
     def _run_request(self, request):
         match request:
@@ -76,13 +91,20 @@ class HashTrainer:
                 schedule = model.choose_schedule(self._training.seed, *model.decode_values(state))
                 if request.pipeline.trial:
                     schedule = replace(schedule or self._get_configured_schedule(), awaits_verdict=True)
-                self._send(messages.Initialized(request.training_pass, *build_blobs(state), schedule))
+                self._send(
+                    messages.Initialized(
+                        request.training_pass, *build_blobs(state), schedule, build_parts(state)
+                    )
+                )
             case messages.Restore():
                 self._training_pass, self._has_trial = request.training_pass, request.plan.pipeline.trial
                 self._client_weight, self._server_weight = model.decode_values(
-                    self._read_blob(request.state_digest)
+                    state := self._read_state(request.state_digest)
                 )
+                self._previous_parts = build_parts(state)
                 self._trained_windows.clear()
+            case messages.PreloadState():
+                self._training_pass = None
             case messages.EndTrainingPass():
                 self._training_pass = (
                     None if request.training_pass == self._training_pass else self._training_pass
@@ -104,7 +126,7 @@ class HashTrainer:
                 except GpslError as error:
                     raise SafetyViolation(f"window {request.window}: {error}") from error
             case messages.BeginEvaluation():
-                state = memoryview(self._read_blob(request.state_digest))
+                state = memoryview(self._read_state(request.state_digest))
                 self._evaluated_weight, self._rows, self._keys = model.decode_values(state)[1], {}, {}
                 self._send(messages.EvaluationBegun(request.evaluation_id, state[:4]))
             case messages.EvaluateRows():
@@ -170,8 +192,16 @@ class HashTrainer:
                     )
                     self._training_pass = None
                     return
-        self._send(messages.StatePrefix(request.training_pass, window, state, 4))
-        self._send(messages.WindowFinished(request.training_pass, window, 0.0, *build_blobs(state), schedule))
+        previous_parts, self._previous_parts = self._previous_parts, build_parts(state)
+        parts = [
+            part._replace(content=None) if part in previous_parts else part for part in self._previous_parts
+        ]
+        self._send(messages.EarlyStateParts(request.training_pass, [part for part in parts if part.content]))
+        self._send(
+            messages.WindowFinished(
+                request.training_pass, window, 0.0, *build_blobs(state), schedule, 0.0, parts
+            )
+        )
 
     def _finish_evaluation(self, request):
         clients = [

@@ -62,7 +62,7 @@ from gpsl.ledger.commands.windows import (
     UnsealWindows,
 )
 
-LEDGER_FORMAT_VERSION = 7
+LEDGER_FORMAT_VERSION = 8
 """Older versions lack commands, and fields whose defaults have their meaning."""
 Command = (
     RecordRequest

@@ -78,6 +78,7 @@ class InitializeRun(BaseCommand, frozen=True, tag="InitializeRun"):
     weights_digest: bytes
     state_digest: bytes
     schedule: WindowSchedule | None = None
+    state_parts: tuple[bytes, ...] = ()
 
     def get_schedule(self) -> WindowSchedule:
         """Return the trainer's first schedule, or else that of `pipeline`."""

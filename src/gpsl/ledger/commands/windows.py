@@ -28,6 +28,8 @@ class CommitWindow(BaseCommand, frozen=True, tag="CommitWindow"):
     evaluated_step: int | None = None
     """The checkpoint under evaluation, which may become the best, or 0. None before format 7, in which only
     early stopping kept its best checkpoint from `keep_checkpoints`."""
+    state_parts: tuple[bytes, ...] = ()
+    """The distinct blobs that the blob `state_digest` refers to. The entry adds a reference to each."""
 
 
 class RescaleGradients(BaseCommand, frozen=True, tag="RescaleGradients"):

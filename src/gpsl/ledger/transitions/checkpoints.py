@@ -1,7 +1,7 @@
 """Keeps a run's checkpoints and their evaluations."""
 
 from gpsl.ledger import commands
-from gpsl.ledger.run_state import Effects, RunState
+from gpsl.ledger.run_state import Effects, RunState, list_state_blobs
 from gpsl.ledger.transitions.control import set_pause_step
 
 VALIDATION_FAILURE_PREFIX = "its validation failed with "
@@ -9,7 +9,7 @@ VALIDATION_FAILURE_PREFIX = "its validation failed with "
 
 
 def expire_checkpoints(run: RunState, evaluated_step: int | None) -> list[bytes]:
-    """Remove the checkpoints beyond `keep_checkpoints` but the best, and return their digests."""
+    """Remove the checkpoints beyond `keep_checkpoints` but the best, and return their blobs."""
     kept_count = run.settings.training.keep_checkpoints or len(run.checkpoints)
     best_steps = () if evaluated_step is None else {evaluated_step, *run.best_checkpoints.list_steps()}
     expired = [
@@ -19,7 +19,7 @@ def expire_checkpoints(run: RunState, evaluated_step: int | None) -> list[bytes]
         and not (run.early_stopping and run.early_stopping.may_be_best(checkpoint.step))
     ]
     run.checkpoints = [checkpoint for checkpoint in run.checkpoints if checkpoint not in expired]
-    return [checkpoint.state_digest for checkpoint in expired]
+    return list_state_blobs(expired)
 
 
 def record_evaluation(run: RunState, command: commands.RecordEvaluation) -> Effects:

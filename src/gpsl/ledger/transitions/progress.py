@@ -7,7 +7,7 @@ import numpy as np
 from gpsl.ledger import commands
 from gpsl.ledger.chain import decode_links, encode_link, extract_leaves
 from gpsl.ledger.early_stopping import EarlyStopping
-from gpsl.ledger.run_state import Effects, RunState, digest_samples
+from gpsl.ledger.run_state import Effects, RunState, digest_samples, list_state_blobs
 from gpsl.ledger.transitions.checkpoints import expire_checkpoints
 from gpsl.ledger.transitions.control import extend_horizon
 from gpsl.ledger.transitions.epochs import begin_pending_epoch
@@ -21,7 +21,8 @@ def initialize_run(run: RunState, command: commands.InitializeRun, payload: byte
     assert run.initialization is None
     run.initialization, run.total_steps = command, command.total_steps
     run.early_stopping = EarlyStopping.from_settings(run.settings.training)
-    run.weights_digests, run.state_digest = [command.weights_digest], command.state_digest
+    run.weights_digests = [command.weights_digest]
+    run.state_digest, run.state_parts = command.state_digest, command.state_parts
     _plan_windows(run, command.get_schedule())
     if run.learning_rate_factor != 1:  # That of the predecessor.
         run.rate_change = RateChange(0, run.total_steps, 1.0)
@@ -52,7 +53,9 @@ def commit_window(run: RunState, command: commands.CommitWindow, payload: bytes)
         _record_used_ranks(run, selection)
 
     is_checkpoint = run.passes_checkpoint(run.step_count + command.step_count)
-    released = [] if run.latest_checkpoint in run.checkpoints[-1:] else [run.state_digest]
+    released = (
+        [] if run.latest_checkpoint in run.checkpoints[-1:] else list_state_blobs([run.latest_checkpoint])
+    )
     run.is_exact &= _is_window_exact(run, command.step_count)
     run.step_count += command.step_count
     run.window_count += 1
@@ -61,7 +64,7 @@ def commit_window(run: RunState, command: commands.CommitWindow, payload: bytes)
     run.has_stored_windows |= command.row_checksum is not None
     run.mean_loss, run.rate_change = command.mean_loss, None
     run.committed_gradient_exponents = run.gradient_exponents
-    run.state_digest = command.state_digest
+    run.state_digest, run.state_parts = command.state_digest, command.state_parts
     run.weights_digests.append(command.weights_digest)
     del run.planned_windows[0], run.sealed_windows[:1]
     _plan_windows(run, command.schedule or run.schedule)

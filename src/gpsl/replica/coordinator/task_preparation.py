@@ -21,6 +21,7 @@ from gpsl.training_hours import find_time_zone
 logger = logging.getLogger(__name__)
 
 PACKAGE_RETRY_INTERVAL_S = 2.0
+PRELOAD_INTERVAL_S = 2.0
 HANDOVER_TIMEOUT_S = 10.0
 """For this long, a leader that cannot load a Task which has trained waits for a ready follower.
 
@@ -56,6 +57,7 @@ class TaskPreparation:
         """Whether `prepare_error` is the exit of the trainer, whose successor must not load the Task."""
         self._retry_time: float | None = None
         """When to repeat a `Prepare` request whose Task package was unreadable."""
+        self._preload_time = 0.0
 
     def begin_preparation(self, run: RunState) -> trainer.Prepare:
         """Discard the loaded Task, and return the request that the caller must send to the trainer."""
@@ -113,6 +115,14 @@ class TaskPreparation:
             self.invalidate_preparation()
         if not (self._leadership.proposer and (self.prepare_error or self.has_other_evaluation_code())):
             self._handover_deadline = None
+        self._preload_state()
+
+    def _preload_state(self) -> None:
+        run, now = self._state.run, self._environment.get_time()
+        is_standby = self.prepared is not None and self._leadership.proposer is None
+        if is_standby and run and run.state_parts and not run.is_finished and now >= self._preload_time:
+            self._preload_time = now + PRELOAD_INTERVAL_S
+            self._environment.send_to_trainer(trainer.PreloadState(run.state_digest))
 
     def describe_problem(self) -> str:
         prepare_error = "" if self._is_prepare_error_obsolete else self.prepare_error

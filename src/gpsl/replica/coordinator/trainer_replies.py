@@ -17,6 +17,8 @@ def handle_trainer_reply(leader: RunLeader, reply: trainer.TrainerReply) -> None
     match reply:
         case trainer.WindowTrained() if pipeline and reply.training_pass == training_pass:
             pipeline.handle_window_trained(reply)
+        case trainer.EarlyStateParts() if reply.parts and reply.training_pass == training_pass:
+            leader.proposer.replicate_blobs(reply.parts)
         case trainer.WindowFinished() if pipeline and reply.training_pass == training_pass:
             if reply.schedule and reply.schedule.abandons_run:
                 leader.proposer.propose(plan_successor(leader.run, reply.schedule.reason))
@@ -25,7 +27,7 @@ def handle_trainer_reply(leader: RunLeader, reply: trainer.TrainerReply) -> None
             commit = replace(
                 commit, evaluated_step=leader.evaluation.checkpoint.step if leader.evaluation else 0
             )
-            leader.proposer.propose(commit, [reply.weights, reply.state])
+            leader.proposer.propose(commit, [*reply.state_parts, reply.weights, reply.state])
             pipeline.retain_weights(leader.run.weights_digests)  # No later window needs others.
             now = leader.environment.get_time()
             leader.speed_meter.add_window(
@@ -44,7 +46,9 @@ def handle_trainer_reply(leader: RunLeader, reply: trainer.TrainerReply) -> None
             if leader.evaluation and leader.evaluation.checkpoint not in kept_checkpoints:
                 leader.evaluation = None  # A command has released its state.
             if reply.request_id in (training_pass, leader.evaluation and leader.evaluation.evaluation_id):
-                raise BlobError(reply.detail)  # The replica's restart repairs the blob.
+                error = BlobError(reply.detail)
+                error.digest = reply.digest
+                raise error
         case trainer.TrainerFailed() if training_pass is not None and reply.training_pass == training_pass:
             if reply.abandons_run and pipeline:  # No schedule affects the initial state.
                 leader.proposer.propose(plan_successor(leader.run, reply.detail))

@@ -1,6 +1,9 @@
 """An operator's uploads and downloads of weights and packages, in parts. They bypass the coordinator."""
 
 import asyncio
+import contextlib
+import hashlib
+import mmap
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
@@ -10,13 +13,13 @@ from cryptography import x509
 
 from gpsl.deployment.packages.archive import PackageError
 from gpsl.deployment.packages.signing import verify_digest, verify_signature
-from gpsl.ledger.run_state import Checkpoint
+from gpsl.ledger.run_state import Checkpoint, list_state_blobs
 from gpsl.protocol import operator_messages as api
 from gpsl.replica.gateway.core import Gateway
 from gpsl.replica.gateway.peer import Peer
 from gpsl.replica.messages import gateway_messages as local
 from gpsl.schedule.memory import MAX_STATE_BYTES
-from gpsl.storage.blobs import BlobError, read_blob
+from gpsl.storage.blobs import BlobError, get_blob_path, read_blob
 from gpsl.transport.shared_buffer import Blob, BlobBuilder
 
 
@@ -45,7 +48,7 @@ class BlobTransfers:
         match message:
             case api.ReadBlob() if peer.has_sent_hello:
                 peer.has_sent_request = True
-                self._read_blob(message.digest, None)
+                self._read_blobs([message.digest, *message.part_digests], None)
             case api.BlobPart() if peer.has_sent_hello:
                 self._add_part(message.content)
             case api.ArchiveEnd() if peer.has_sent_hello:
@@ -90,20 +93,43 @@ class BlobTransfers:
 
     def _send_reply(self, reply: msgspec.Struct) -> None:
         if isinstance(reply, api.Blob) and reply.checkpoint:
-            self._read_blob(reply.checkpoint.state_digest, reply.checkpoint)
+            self._read_blobs(list_state_blobs([reply.checkpoint]), reply.checkpoint)
         else:
             self._peer.channel.send(reply)
 
-    def _read_blob(self, digest: bytes, checkpoint: Checkpoint | None) -> None:
-        read = asyncio.get_running_loop().run_in_executor(None, read_blob, self._consensus_directory, digest)
-        read.add_done_callback(lambda _: self._send_blob(digest, checkpoint, read))
+    def _read_blobs(self, digests: list[bytes], checkpoint: Checkpoint | None) -> None:
+        read = asyncio.get_running_loop().run_in_executor(
+            None, _map_blobs, self._consensus_directory, digests
+        )
+        read.add_done_callback(lambda _: self._send_blobs(digests, checkpoint, read))
 
-    def _send_blob(self, digest: bytes, checkpoint: Checkpoint | None, read: asyncio.Future[bytes]) -> None:
+    def _send_blobs(
+        self, digests: list[bytes], checkpoint: Checkpoint | None, read: asyncio.Future[list[memoryview]]
+    ) -> None:
         try:
-            content = memoryview(read.result())
+            contents = read.result()
         except BlobError as error:
-            self._emit(local.BlobUnreadable(digest))
+            self._emit(local.BlobUnreadable(error.digest or digests[0]))
             self._peer.channel.send(api.Failed(str(error)))
-        else:
-            parts = api.split_content(content, lambda last: api.Blob(last, checkpoint))
-            self._peer.channel.send_lazily(parts, len(content))
+            return
+        for content in contents[:-1]:
+            self._peer.channel.send_lazily(api.split_content(content, api.BlobPart), len(content))
+        sizes = tuple(map(len, contents[1:]))
+        parts = api.split_content(contents[-1], lambda last: api.Blob(last, checkpoint, sizes))
+        self._peer.channel.send_lazily(parts, len(contents[-1]))
+
+
+def _map_blobs(directory: Path, digests: list[bytes]) -> list[memoryview]:
+    """Return the verified blobs. A mapping takes no memory, and outlasts the deletion of its file."""
+    files, contents = {}, []
+    with contextlib.ExitStack() as stack:
+        for digest in digests:  # The next commit may release all of them.
+            with contextlib.suppress(OSError):
+                files[digest] = stack.enter_context((directory / get_blob_path(digest)).open("rb"))
+        for digest in digests:
+            with contextlib.suppress(KeyError, OSError, ValueError):
+                if hashlib.file_digest(files[digest], "sha256").digest() == digest:
+                    contents.append(memoryview(mmap.mmap(files[digest].fileno(), 0, access=mmap.ACCESS_READ)))
+                    continue
+            contents.append(memoryview(read_blob(directory, digest)))  # It is in a pack, or this raises.
+    return contents

@@ -100,7 +100,7 @@ async def serve_gateway(config: GatewayConfig, coordinator_socket: socket.socket
     coordinator: Connection = Connection(
         msgspec.msgpack.Decoder(local.GatewayCommand), handle_command, lambda _: closed.set()
     )
-    coordinator.encoder = BufferChannel(config.buffer_descriptor).encoder
+    coordinator.encoder = BufferChannel(config.buffer_descriptor)
     await attach_local_socket(coordinator_socket, coordinator)
     context = build_server_context(credentials)
     budget = CpuBudget()

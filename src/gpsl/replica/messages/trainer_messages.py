@@ -11,7 +11,7 @@ from gpsl.replica.messages.window_buffer import WindowSpan
 from gpsl.schedule.memory import TensorSizes
 from gpsl.settings import AssignedRates, PipelineSettings, RateChange, RunSettings, WindowSchedule
 from gpsl.transport.framing import Message
-from gpsl.transport.shared_buffer import Blob, Content
+from gpsl.transport.shared_buffer import Blob
 
 
 class PackageConfig(msgspec.Struct):
@@ -59,6 +59,12 @@ class Restore(Message):
 
     training_pass: int
     plan: RunPlan
+    state_digest: bytes
+
+
+class PreloadState(Message):
+    """A follower keeps this state in memory, so that its first `Restore` reads little. It has no reply."""
+
     state_digest: bytes
 
 
@@ -175,6 +181,7 @@ class Initialized(Message):
     state: Blob
     schedule: WindowSchedule | None = None
     """None selects the one in the pipeline settings."""
+    state_parts: list[Blob] = msgspec.field(default_factory=list)
 
 
 class WindowTrained(Message):
@@ -185,13 +192,11 @@ class WindowTrained(Message):
     """Both as in `SealWindow`. Empty for a window without a backward phase."""
 
 
-class StatePrefix(Message):
-    """The first `byte_count` bytes of the window's state, which are known before its backward phase ends."""
+class EarlyStateParts(Message):
+    """The new parts of the next state to commit, which are known before its backward phase ends."""
 
     training_pass: int
-    window: int
-    content: Content
-    byte_count: int
+    parts: list[Blob]
 
 
 class WindowFinished(Message):
@@ -204,6 +209,8 @@ class WindowFinished(Message):
     """None leaves it unchanged. It must follow from `state` and committed values alone."""
     step_s: float = 0.0
     """The mean time of the window's server-side steps."""
+    state_parts: list[Blob] = msgspec.field(default_factory=list)
+    """The blobs that `state` refers to. The content is None if the previous state has that part too."""
 
 
 class TrainerHeartbeat(Message):
@@ -243,6 +250,7 @@ class StateUnreadable(Message):
     request_id: int
     """The training pass or the evaluation."""
     detail: str
+    digest: bytes | None = None
 
 
 class TrainerFailed(Message):
@@ -286,6 +294,7 @@ TrainerRequest = (
     Prepare
     | Initialize
     | Restore
+    | PreloadState
     | EndTrainingPass
     | TrainWindow
     | ApplyGradient
@@ -296,7 +305,7 @@ TrainerReply = (
     Prepared
     | Initialized
     | WindowTrained
-    | StatePrefix
+    | EarlyStateParts
     | WindowFinished
     | GradientOutOfRange
     | TrainingPassEnded

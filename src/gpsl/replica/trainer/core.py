@@ -17,31 +17,31 @@ from gpsl.errors import DivergenceError, TaskError
 from gpsl.heap import release_freed_memory
 from gpsl.model.gradients import split_gradients
 from gpsl.model.loading import describe_exception
-from gpsl.model.state.codec import Snapshot
 from gpsl.protocol.fixed_point import GradientRangeError, add_partial_sums, decode_mean_gradient
 from gpsl.protocol.masking import remove_sum_mask
 from gpsl.replica.messages import trainer_messages as messages
 from gpsl.replica.messages.window_buffer import WindowBuffer
 from gpsl.replica.trainer.cpu.wait_policy import WaitPolicy, apply_wait_policy
-from gpsl.replica.trainer.engine import CLIENT_TREE_COUNT, TrainingEngine, Window
+from gpsl.replica.trainer.engine import TrainingEngine, Window
 from gpsl.replica.trainer.evaluation.evaluator import Evaluator
 from gpsl.replica.trainer.model_description import describe_model
+from gpsl.replica.trainer.state_parts import PartStore, StoredSnapshot
 from gpsl.replica.trainer.step.trained_window import TrainedWindow
 from gpsl.replica.trainer.task_check import TaskCheck
 from gpsl.settings import RunSettings
 from gpsl.storage.blobs import BlobError
 from gpsl.transport.arena import Bytes, SharedMemory
-from gpsl.transport.shared_buffer import Blob, BlobBuilder, Content, PrefixCallback, build_blob
+from gpsl.transport.shared_buffer import Blob, build_blob
 
 DeferredReply = Callable[[], messages.TrainerReply]
-"""Finishes the hash and the copy of a state, which another thread can do while training continues."""
+"""Waits for the hashes of a state, which another thread can do while training continues."""
 
 
 class _PendingWindow(NamedTuple):
     """A window that waits for its client-side update."""
 
     trained: TrainedWindow
-    state: BlobBuilder
+    snapshot: StoredSnapshot
     trains_client: bool
     gradient_sums: Bytes
     step_s: float
@@ -58,6 +58,7 @@ class Trainer:
         """`send` is called from other threads too."""
         self._arena = arena
         self._read_blob = read_blob
+        self._parts = PartStore(read_blob)
         self._device = device
         self._send = send
         self._run_id: bytes | None = None
@@ -79,6 +80,11 @@ class Trainer:
         """Whether a step can run now. `client_rates.py` says which steps wait for a client-side update."""
         return bool(self._jobs) and (not self._pending or self._engine.model.is_pipelined)
 
+    @property
+    def step_name(self) -> str:
+        """The operation that `run_next_step` would run. Each one has a deadline of its own."""
+        return "PreloadPart" if self._training_pass is None else "ServerStep"
+
     def handle_request(self, request: messages.TrainerRequest) -> None:
         try:
             match request:
@@ -91,6 +97,9 @@ class Trainer:
                 case messages.Restore():
                     self._begin_training_pass(request.training_pass)
                     self._restore_state(request)
+                case messages.PreloadState():
+                    self._begin_training_pass(None)
+                    self._jobs.append(self._parts.preload_state(request.state_digest))
                 case messages.EndTrainingPass():
                     if request.training_pass == self._training_pass:
                         self._begin_training_pass(None)
@@ -110,10 +119,10 @@ class Trainer:
                     if hasattr(self, "_evaluator"):  # This process may have replaced the one that evaluated.
                         self._evaluator.discard_rows()
                 case _:
-                    self._send(self._evaluator.handle_request(request, self._read_blob))
+                    self._send(self._evaluator.handle_request(request, self._parts.read_state))
         except BlobError as error:
             assert self._training_pass is not None
-            self._send(messages.StateUnreadable(self._training_pass, str(error)))
+            self._send(messages.StateUnreadable(self._training_pass, str(error), error.digest))
             self._begin_training_pass(None)
         except GradientRangeError as error:
             assert self._training_pass is not None
@@ -174,12 +183,18 @@ class Trainer:
         self._evaluator.set_trained_model(self._engine.model)
         schedule = self._engine.client_updater.get_schedule(0)
         release_freed_memory()  # The previous instance of the Task is a garbage cycle.
+        self._parts.forget_states()
         build_blobs = self._complete_state(self._begin_state())
-        self._send(lambda: messages.Initialized(request.training_pass, *build_blobs(), schedule))
+
+        def build_reply() -> messages.Initialized:
+            weights, state, parts = build_blobs()
+            return messages.Initialized(request.training_pass, weights, state, schedule, parts)
+
+        self._send(build_reply)
 
     def _restore_state(self, request: messages.Restore) -> None:
         self._restore_request = request
-        self._engine.restore_state(memoryview(self._read_blob(request.state_digest)), request.plan)
+        self._engine.restore_state(self._parts.load_state(request.state_digest), request.plan)
 
     def _check_task(
         self, activations: memoryview, labels: memoryview
@@ -218,15 +233,12 @@ class Trainer:
         if check_error:
             raise check_error
         step_s = (time.perf_counter() - started_at) / trained.position.step_count
-
-        def send_prefix(content: Content, byte_count: int) -> None:
-            self._send(messages.StatePrefix(request.training_pass, request.window, content, byte_count))
-
-        # The replicas keep one prefix, so only the next window to commit sends its own.
-        is_next = request.trains_client and not self._pending
-        state = self._begin_state(send_prefix if is_next else None)
+        snapshot = self._begin_state()
+        # Parts of later windows would delay the next commit.
+        if request.trains_client and not self._pending and snapshot.may_have_parts:
+            self._send(lambda: messages.EarlyStateParts(request.training_pass, snapshot.list_new_parts()))
         self._pending[request.window] = _PendingWindow(
-            trained, state, request.trains_client, buffer.gradient_sums, step_s
+            trained, snapshot, request.trains_client, buffer.gradient_sums, step_s
         )
         if not request.trains_client:
             self._send(messages.WindowTrained(request.training_pass, request.window))
@@ -240,23 +252,31 @@ class Trainer:
             gradient = torch.from_numpy(decode_mean_gradient(words, request.gradient_format))
             gradients = split_gradients(gradient, self._engine.model.client.parameters)
         schedule = self._engine.update_client_half(pending.trained, gradients)
-        build_blobs, mean_loss = self._complete_state(pending.state), pending.trained.mean_loss
-        self._send(
-            lambda: messages.WindowFinished(
-                request.training_pass, request.window, mean_loss, *build_blobs(), schedule, pending.step_s
+        build_blobs, mean_loss = self._complete_state(pending.snapshot), pending.trained.mean_loss
+
+        def build_reply() -> messages.WindowFinished:
+            weights, state, parts = build_blobs()
+            return messages.WindowFinished(
+                request.training_pass,
+                request.window,
+                mean_loss,
+                weights,
+                state,
+                schedule,
+                pending.step_s,
+                parts,
             )
-        )
 
-    def _begin_state(self, on_prefix: PrefixCallback | None = None) -> BlobBuilder:
-        """Hash and copy the server half during the backward phase."""
-        snapshot, state = Snapshot(), BlobBuilder()
+        self._send(build_reply)
+
+    def _begin_state(self) -> StoredSnapshot:
+        """Copy the server half, which is hashed during the backward phase."""
+        snapshot = StoredSnapshot(self._parts)
         self._engine.save_server_state(snapshot)
-        state.begin_blob(snapshot.list_parts(CLIENT_TREE_COUNT), on_prefix)
-        return state
+        return snapshot
 
-    def _complete_state(self, state: BlobBuilder) -> Callable[[], tuple[Blob, Blob]]:
-        """Add the client half. Return a function that builds the blobs of its weights and of the state."""
-        snapshot = Snapshot()
+    def _complete_state(self, snapshot: StoredSnapshot) -> Callable[[], tuple[Blob, Blob, list[Blob]]]:
+        """Add the client half. Return a function that builds its weights, the index and the parts."""
         self._engine.save_client_state(snapshot)
-        weights = self._engine.model.encode_client_weights()
-        return lambda: (build_blob([weights]), state.finish_blob(snapshot.list_tree_parts()))
+        weights, build_blobs = self._engine.model.encode_client_weights(), snapshot.finish_state()
+        return lambda: (build_blob([weights]), *build_blobs())

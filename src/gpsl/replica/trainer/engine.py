@@ -13,7 +13,7 @@ from typing import NamedTuple
 import torch
 
 from gpsl.model.loading import load_task
-from gpsl.model.state.codec import Snapshot, decode_state
+from gpsl.model.state.codec import EncodedState, Snapshot, decode_state
 from gpsl.replica.messages.trainer_messages import RunPlan
 from gpsl.replica.trainer.cpu.threads import set_trainer_threads
 from gpsl.replica.trainer.optimizers.horizon_change import plan_schedulers
@@ -30,9 +30,6 @@ from gpsl.replica.trainer.step.client_update import ClientUpdater
 from gpsl.replica.trainer.step.server_step import ServerTrainer, WindowBatches
 from gpsl.replica.trainer.step.trained_window import TrainedWindow, WindowPosition
 from gpsl.settings import PipelineSettings, RunSettings, WindowSchedule
-
-CLIENT_TREE_COUNT = 3
-"""The number of trees that `save_client_state` adds."""
 
 
 class Window(NamedTuple):
@@ -75,7 +72,7 @@ class TrainingEngine:
         self._built_values = hash_built_values(self.model, values)
         self._reset_client_updater(total_steps)
 
-    def restore_state(self, state: memoryview, plan: RunPlan) -> None:
+    def restore_state(self, state: EncodedState, plan: RunPlan) -> None:
         trees = decode_state(state)
         self.plan, model, change = plan, self.model, plan.rate_change
         self._set_threads(plan.pipeline)

@@ -14,6 +14,7 @@ from gpsl.replica.messages.window_buffer import WindowBuffer, WindowShape, Windo
 from gpsl.replica.trainer.core import DeferredReply, Trainer
 from gpsl.settings import PipelineSettings, RunSettings
 from gpsl.transport.arena import Arena
+from gpsl.transport.shared_buffer import Blob
 
 
 class WindowCosts(NamedTuple):
@@ -39,11 +40,10 @@ class LocalTrainer:
         self._layout = layout
         self._arena = Arena.create()
         self._replies: list[messages.TrainerReply | DeferredReply] = []
-        self._trainer = Trainer(
-            device, self._receive_reply, self._arena, lambda _: self.initialized.state.content
-        )
+        self._initial_blobs: dict[bytes, bytes] = {}
+        self._trainer = Trainer(device, self._receive_reply, self._arena, self._initial_blobs.__getitem__)
         self._busy_s = self._trained_at = self._idle_at = 0.0
-        self.state_prefix_bytes = 0
+        self.early_state_bytes = 0
         self.activation_gradients = b""
         """The activation gradients of the first window."""
         self._gradient_sum: tuple[memoryview, GradientFormat] | None = None
@@ -59,9 +59,10 @@ class LocalTrainer:
             messages.Initialize(0, pipeline, total_steps, None)
         )
         state = self.initialized.state
+        self._initial_blobs.update([state])  # The trainer has kept the parts.
         plan = messages.RunPlan(pipeline, total_steps, self._layout)
         self._send_request(messages.Restore(0, plan, state.digest))
-        self.state_bytes = len(state.content)
+        self.state_bytes = _count_bytes([state, *self.initialized.state_parts])
 
     def train_window(
         self, activations: bytes, labels: bytes, weight_gradient: memoryview, step_count: int
@@ -78,11 +79,16 @@ class LocalTrainer:
         ):
             rows.reshape(-1, len(content))[:] = np.frombuffer(content, np.uint8)
         self._busy_s = 0.0
-        self._send_request(messages.TrainWindow(0, self._window, self._completed_steps, span, self._window))
+        reply = self._send_request(
+            messages.TrainWindow(0, self._window, self._completed_steps, span, self._window)
+        )
+        self.early_state_bytes = (
+            _count_bytes(reply.parts) if isinstance(reply, messages.EarlyStateParts) else 0
+        )
         snapshot_s = self._idle_at - self._trained_at
         training_s = self._busy_s
         finished = self._send_request(messages.ApplyGradient(0, self._window, [0], gradient_format))
-        self.state_bytes = len(finished.state.content)
+        self.state_bytes = _count_bytes([finished.state, *finished.state_parts])
         self._window += 1
         self._completed_steps += step_count
         self.activation_gradients = self.activation_gradients or buffer.activation_gradients.tobytes()
@@ -91,9 +97,6 @@ class LocalTrainer:
         return WindowCosts(finished.step_s, self._busy_s - steps_s - snapshot_s, snapshot_s)
 
     def _receive_reply(self, reply: messages.TrainerReply | DeferredReply) -> None:
-        if isinstance(reply, messages.StatePrefix):
-            self.state_prefix_bytes = reply.byte_count
-            return
         if isinstance(reply, messages.WindowTrained):
             self._trained_at = time.perf_counter()
         self._replies.append(reply)
@@ -110,3 +113,8 @@ class LocalTrainer:
         if isinstance(reply, messages.TrainerFailed):
             raise TaskError(reply.detail)
         return reply() if callable(reply) else reply
+
+
+def _count_bytes(blobs: list[Blob]) -> int:
+    """Return the bytes that a commit of `blobs` replicates."""
+    return sum(len(blob.content) for blob in blobs if blob.content is not None)

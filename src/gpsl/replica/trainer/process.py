@@ -67,7 +67,7 @@ def serve_trainer(config: messages.TrainerConfig, coordinator_socket: socket.soc
     directory = WorkingDirectory()
     while True:
         if trainer.has_work and requests.empty():
-            progress.begin_operation("ServerStep")
+            progress.begin_operation(trainer.step_name)
             with directory:
                 trainer.run_next_step()
             continue
@@ -136,4 +136,4 @@ def _write_replies(
             reply = replies.get(timeout=HEARTBEAT_INTERVAL_S)
         except queue.Empty:
             reply = progress.build_heartbeat()
-        destination.sendall(encode_frames(reply() if callable(reply) else reply, encoder=buffers.encoder))
+        destination.sendall(encode_frames(reply() if callable(reply) else reply, encoder=buffers))

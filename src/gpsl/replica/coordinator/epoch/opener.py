@@ -237,8 +237,9 @@ class EpochOpener:
             weights.digest,
             state.digest,
             reply.schedule,
+            tuple(part.digest for part in reply.state_parts),
         )
-        self._proposer.propose(command, [weights, state])
+        self._proposer.propose(command, [*reply.state_parts, weights, state])
 
     def _confirm_answers(self, inventory: InventoryRound) -> bool:
         """Ask the connected clients again whose answers have waited. Return whether there are any."""

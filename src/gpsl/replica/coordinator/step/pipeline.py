@@ -275,6 +275,7 @@ class Pipeline:
             planned_steps,
             row_checksum=None if window.spec.trains_client else window.stored_rows.checksum,
             skips_void_slots=not window.spec.trains_client,
+            state_parts=tuple(part.digest for part in reply.state_parts),
         )
 
     def retain_weights(self, digests: Iterable[bytes]) -> None:

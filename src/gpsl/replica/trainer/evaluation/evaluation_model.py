@@ -21,7 +21,7 @@ from gpsl.model.splitting.model_part import REFERENCE_PASS_COUNT, build_changed_
 from gpsl.model.state.addresses import list_addresses, replace_addresses
 from gpsl.model.state.alias_table import index_arrays, index_model_tensors, read_alias_table, restore_aliases
 from gpsl.model.state.attributes import AttributeStore, flatten_namespaces, save_namespaces, try_encode
-from gpsl.model.state.codec import decode_state, decode_tree, encode_tree
+from gpsl.model.state.codec import EncodedState, decode_state, decode_tree, encode_tree
 from gpsl.model.state.module_state import load_model_state
 from gpsl.model.state.namespaces import (
     AttributePath,
@@ -78,7 +78,7 @@ class EvaluationModel:
             stack.callback(self._save_attributes(self._shared_namespaces))
             yield
 
-    def load_state(self, state: bytes | memoryview, layout: Layout) -> tuple[memoryview, int | None]:
+    def load_state(self, state: EncodedState, layout: Layout) -> tuple[memoryview, int | None]:
         """Return the client-side weights of `state`, and their version unless it is the newest."""
         self._layout, self._shared_namespaces, trees = layout, {}, decode_state(state)
         self.trained.remove_descriptors(trees)

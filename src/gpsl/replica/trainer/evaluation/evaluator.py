@@ -13,6 +13,7 @@ from gpsl.host_memory import limit_allocations
 from gpsl.ledger.commands import ClientMetrics, RecordEvaluation
 from gpsl.ledger.layout import Layout, RowType
 from gpsl.model.loading import describe_exception
+from gpsl.model.state.codec import EncodedState
 from gpsl.model.task import Task
 from gpsl.model.tensors import decode_rows
 from gpsl.replica.messages import trainer_messages as messages
@@ -51,14 +52,14 @@ class Evaluator:
         self._model.trained = trained
 
     def handle_request(
-        self, request: messages.EvaluationRequest, read_blob: Callable[[bytes], bytes]
+        self, request: messages.EvaluationRequest, read_state: Callable[[bytes], EncodedState]
     ) -> messages.EvaluationReply | messages.StateUnreadable:
         try:
             match request:
                 case messages.BeginEvaluation():
                     # A new leader may evaluate before it restores a state.
                     set_trainer_threads(request.thread_count, self._device)
-                    weights, version = self.load_state(read_blob(request.state_digest), request.layout)
+                    weights, version = self.load_state(read_state(request.state_digest), request.layout)
                     return messages.EvaluationBegun(request.evaluation_id, weights, version)
                 case messages.EvaluateRows():
                     if request.is_first:
@@ -82,7 +83,7 @@ class Evaluator:
                     self.discard_rows()
                     return reply
         except BlobError as error:
-            return messages.StateUnreadable(request.evaluation_id, str(error))
+            return messages.StateUnreadable(request.evaluation_id, str(error), error.digest)
         except BaseException as error:
             self.discard_rows()
             detail = describe_exception(error)
@@ -93,7 +94,7 @@ class Evaluator:
                 )
             return messages.EvaluationFailed(request.evaluation_id, detail)
 
-    def load_state(self, state: bytes | memoryview, layout: Layout) -> tuple[memoryview, int | None]:
+    def load_state(self, state: EncodedState, layout: Layout) -> tuple[memoryview, int | None]:
         """Begin an evaluation. Return its client-side weights, and their version unless it is the newest."""
         self.discard_rows()
         self._layout, weights = layout, self._model.load_state(state, layout)

@@ -4,7 +4,7 @@ import torch
 
 from gpsl.model.export import select_inference_weights
 from gpsl.model.loading import convert_task_errors, load_task
-from gpsl.model.state.codec import decode_state
+from gpsl.model.state.codec import EncodedState, decode_state
 from gpsl.model.state.module_state import load_model_state
 from gpsl.model.task import Task
 from gpsl.replica.trainer.evaluation.validation_optimizers import build_validation_optimizers
@@ -12,7 +12,7 @@ from gpsl.replica.trainer.state.halves import SplitModel
 from gpsl.settings import RunSettings
 
 
-def load_exporting_task(settings: RunSettings, state: bytes | memoryview) -> Task:
+def load_exporting_task(settings: RunSettings, state: EncodedState) -> Task:
     """The default method reads only its arguments, so it needs no builder."""
     task, device = load_task(settings), torch.device("cpu")
     if type(task).export_state_dict is Task.export_state_dict:

@@ -1,6 +1,5 @@
 """One half of the model with its optimizer and scheduler, and its part of a state."""
 
-import cmath
 import contextlib
 import copy
 from collections import deque
@@ -58,6 +57,7 @@ from gpsl.replica.trainer.optimizers.scheduler_state import (
     list_scheduler_namespaces,
 )
 from gpsl.replica.trainer.state.averaging import MovingAverage, is_schedule_free, read_optimizer_average
+from gpsl.replica.trainer.state.finiteness import are_finite
 from gpsl.replica.trainer.state.parameter_hooks import ParameterHooks
 from gpsl.replica.trainer.step.client_rates import (
     ScheduledWindow,
@@ -346,9 +346,13 @@ class ModelHalf:
         unfrozen = (parameter for parameter in self._initially_frozen.values() if parameter.requires_grad)
         tensors = [*self.parameters, *unfrozen, *tree_leaves(optimizer_state.get("state", optimizer_state))]
         # An attention mask has negative infinities, and a running minimum starts at positive infinity.
-        if not _are_finite(tensors) or any(
-            buffer.isnan().any() or (name in self._bounded_buffer_names and (buffer == torch.inf).any())
-            for name, buffer in self.model.named_buffers()
+        buffers = list(self.model.named_buffers())
+        if not are_finite([*tensors, *(buffer for _, buffer in buffers)]) and (
+            not are_finite(tensors)
+            or any(
+                x.isnan().any() or (name in self._bounded_buffer_names and (x == torch.inf).any())
+                for name, x in buffers
+            )
         ):
             raise DivergenceError(f"the {self.name}-side weights, buffers or optimizer state are not finite")
         tree = {
@@ -488,14 +492,3 @@ class ModelHalf:
 
 def list_state_tensors(halves: Sequence[torch.nn.Module]) -> list[object]:
     return tree_leaves([(half.state_dict(), list(half.buffers())) for half in halves])
-
-
-def _are_finite(values: list[Any]) -> bool:
-    """A sum is finite only if its terms are, and is the fastest test. It may overflow although they are."""
-    with torch.no_grad():
-        tensors = (value for value in values if isinstance(value, torch.Tensor))
-        return all(
-            cmath.isfinite((tensor.sum() if tensor.ndim else tensor).item())
-            or tensor.to_dense().isfinite().all()
-            for tensor in tensors
-        )
