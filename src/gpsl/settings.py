@@ -196,6 +196,8 @@ class RunSettings(Table, frozen=True):
     """The run of which the initial weights are an export, if the operator knows it."""
     has_stable_split: bool | msgspec.UnsetType = msgspec.UNSET
     """Set for every new run. Without it, the run has the former rules of `gpsl.model.split_rules`."""
+    has_sample_seeds: bool | msgspec.UnsetType = msgspec.UNSET
+    """Set for every new run. Without it, the samples of a chunk draw from one random state, in turn."""
 
     def disable_training(self) -> "RunSettings":
         """Return the settings of an evaluation, without those that store rows or alter the weights."""

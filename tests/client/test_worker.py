@@ -19,7 +19,7 @@ from gpsl.client.datasets.sample_list import SAMPLE_LISTS_DIRECTORY_NAME, read_s
 from gpsl.client.passes import pass_cache
 from gpsl.client.passes.engine import ClientEngine
 from gpsl.client.worker import ClientWorker
-from gpsl.data import image_dataset, image_files
+from gpsl.data import image_dataset
 from gpsl.data.image_files import load_image
 from gpsl.errors import DataError
 from gpsl.ledger.chain import LINK_BYTES, MAGIC, encode_link
@@ -63,7 +63,7 @@ def decodings(monkeypatch):
 
 def start_worker(directory, epochs=1, syncs_records=False, salt=b"secret", **task_methods):
     training = TrainingSettings(task=TASK_NAME, epochs=epochs, client_chunk_size=2)
-    settings = RunSettings(training, task={"classes": CLASSES})
+    settings = RunSettings(training, task={"classes": CLASSES}, has_sample_seeds=True)
     engine = ClientEngine(settings, torch.device("cpu"))
     vars(engine.task).update(task_methods)
     announcement = wire.Announcement(1, bytes(16), settings, 0, 0, previous_run_id=b"\x01")
@@ -108,22 +108,6 @@ def get_split_context(worker):
 def run_validation(worker, max_row_bytes=None):
     request = wire.ValidationRequest(1, 0, WEIGHTS, 0, 100, False, max_row_bytes, get_split_context(worker))
     return finish_job(worker.run_validation(request))
-
-
-@pytest.mark.usefixtures("label_rows")
-@pytest.mark.parametrize("is_subset", [False, True])
-def test_prefetching_changes_no_augmented_activation(tmp_path, decodings, monkeypatch, is_subset):
-    monkeypatch.setattr(image_files, "MIN_LARGE_FILE_BYTES", 0)
-    dataset = load_images(tmp_path, "labels.csv")
-    dataset.transform = lambda image: image + torch.randn_like(image)
-    wrapper = Subset(dataset, [9, 2, 7, 0, 11, 4]) if is_subset else dataset
-    worker = start_worker(tmp_path, load_dataset=lambda _: wrapper)
-    job = create_work(commit_allocation(worker), range(len(wrapper)))
-    decodings.clear()
-    actual = finish_job(worker.run_forward(job))
-    assert [is_main_thread for _, is_main_thread in decodings] == [False] * len(wrapper)
-    dataset.prefetch_samples = None
-    assert actual.activations == finish_job(worker.run_forward(job)).activations
 
 
 @pytest.mark.usefixtures("label_rows")

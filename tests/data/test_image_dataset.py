@@ -7,7 +7,7 @@ from PIL import Image
 
 import gpsl.data
 from gpsl.data import ImageDataset, compute_masked_bce_loss
-from gpsl.data.image_files import MIN_LARGE_FILE_BYTES, UnreadableImageError
+from gpsl.data.image_files import UnreadableImageError
 from gpsl.errors import ConfigurationError
 
 
@@ -40,16 +40,6 @@ def test_unreadable_image_affects_only_its_sample(tmp_path):
     with pytest.raises(UnreadableImageError, match=r"a\.png: No such file"):
         dataset[0]
     torch.testing.assert_close(dataset[1], (torch.tensor([[[-1.0, 0.0]]]), torch.tensor([1.0, -1.0])))
-
-
-def test_error_of_a_prefetched_image_is_not_kept(tmp_path):
-    dataset = load_dataset(tmp_path, "path,Edema,Pleural Effusion\na.png,1,0\n")
-    (tmp_path / "a.png").write_bytes(bytes(MIN_LARGE_FILE_BYTES))
-    with dataset.prefetch_samples([0]):
-        with pytest.raises(UnreadableImageError, match=r"a\.png: not a DICOM, PNG or JPEG file"):
-            dataset[0]
-        Image.fromarray(np.array([[0, 255]], np.uint8)).save(tmp_path / "a.png")
-        assert dataset[0][0].max() == 1
 
 
 def test_missing_column_is_reported_for_the_header_although_a_row_names_a_class(tmp_path):

@@ -23,6 +23,7 @@ def test_replica_tables_determine_ports_and_replica_count(tmp_path):
         {"cut": "a"},
         has_independent_seeds=True,
         has_stable_split=True,
+        has_sample_seeds=True,
     )
     assert cluster_file.get_run_settings() == expected
 

@@ -78,6 +78,8 @@ def run_client(
         context.fail("Missing option '--state-dir'.")
     if not (check or leave):
         exit_on_signals()
+    # OpenMP reads it when PyTorch is imported. Waiting threads would spin on the loader processes' cores.
+    os.environ.setdefault("GOMP_SPINCOUNT", "1000")
     from gpsl.client.policy import load_policy
     from gpsl.client.restart import resume_after_restart
     from gpsl.deployment.bundle import load_bundle
@@ -160,7 +162,9 @@ def _load_check_settings(bundle: "Bundle", config: Path | None, task: str | None
     if settings is None:
         raise ConfigurationError("the bundle has no settings; pass --config with the cluster file")
     training = replace(settings.training, task=task or settings.training.task)
-    return replace(settings, training=training, has_stable_split=True)  # A bundle omits that setting.
+    return replace(
+        settings, training=training, has_stable_split=True, has_sample_seeds=True
+    )  # A bundle omits those.
 
 
 def check_client(
@@ -190,6 +194,7 @@ def check_client(
         problems.append(f"no TLS connection to {failure_count} of {len(results)} replicas")
 
     engine = ClientEngine(settings, select_device(device), policy=policy)
+    engine.loader_process_count = policy.count_loader_processes()
     client_index = next((result.admission.client_index for result in results if result.admission), None)
     if client_index is None:
         print_lines(

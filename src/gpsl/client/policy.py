@@ -6,6 +6,7 @@ from typing import Annotated, Literal
 from msgspec import Meta
 
 from gpsl.errors import ConfigurationError
+from gpsl.processes import count_usable_cores
 from gpsl.settings import PositiveInt, RunSettings, Table, load_toml
 from gpsl.training_hours import TrainingHours, check_hours
 
@@ -27,6 +28,11 @@ class ClientPolicy(Table, frozen=True):
     time_zone: Annotated[str, Meta(max_length=100)] = ""
     allows_row_storage: bool = True
     """Whether replicas may write its samples' activations, outputs and labels to a disk."""
+    max_loader_processes: Annotated[int, Meta(ge=0)] = 32
+    """The limit on the processes that load slow samples. There is at most one for each usable core."""
+
+    def count_loader_processes(self) -> int:
+        return min(self.max_loader_processes, count_usable_cores())
 
     def parse_hours(self) -> TrainingHours:
         return TrainingHours(self.training_hours, self.time_zone, table="")

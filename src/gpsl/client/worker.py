@@ -31,8 +31,10 @@ from gpsl.client.passes.chunks import (
     Chunk,
     InputOutlierError,
     UnreadableChunkError,
+    find_loading_epoch,
     load_chunk,
     prefetch_chunks,
+    prefetch_waiting_request,
     preload_tail,
     run_chunk_forward,
     split_request,
@@ -40,7 +42,6 @@ from gpsl.client.passes.chunks import (
 from gpsl.client.passes.early_loads import EarlyLoads
 from gpsl.client.passes.engine import ClientEngine
 from gpsl.client.passes.pass_cache import ChunkKey
-from gpsl.client.passes.read_ahead import ReadAhead
 from gpsl.client.passes.sealed_gradients import SealedGradients
 from gpsl.client.passes.sealed_labels import SealedLabels
 from gpsl.client.passes.window_recheck import WindowRechecker
@@ -167,9 +168,6 @@ class ClientWorker:
         self._rechecker = Rechecker(self._epochs, run_directory)
         self._window_rechecker = WindowRechecker(self._epochs)
         self._uploader = RowUploader(self._epochs, self._rechecker, self._append_upload_records)
-        self._read_ahead = ReadAhead(
-            lambda request: prefetch_chunks(split_request(self._epochs, request, request.first_row))
-        )
 
     def adopt_datasets(self, previous: "ClientWorker") -> None:
         """Keep the epochs' datasets through a continuation, since the data may have changed meanwhile."""
@@ -222,6 +220,13 @@ class ClientWorker:
             (self._run_directory / COMPLETE_MARKER_NAME).touch()
 
     def upload_rows(self, request: wire.RowRequest, link_count: int) -> Computation:
+        """Decoding may start at once. The rest runs when the generator does."""
+        steps = self._upload_rows(request, link_count)
+        if data := find_loading_epoch(self._epochs, request.allocation):
+            return prefetch_waiting_request(self._uploader.list_unsent_chunks(request, data), steps)
+        return steps
+
+    def _upload_rows(self, request: wire.RowRequest, link_count: int) -> Computation:
         self._epochs.update_labels()
         self._inventory.save_borrowed_samples(request.allocation)
         return (yield from self._uploader.upload_rows(request, link_count))
@@ -278,12 +283,14 @@ class ClientWorker:
     def run_forward(self, job: WindowJob) -> Generator[None, None, _ForwardOutcome]:
         """Decoding may start at once. The rest runs when the generator does."""
         discard_failed_datasets(self._epochs, identify_request(job.request))
-        allocation = job.request.allocation
-        data = self._epochs.data_by_epoch.get(allocation.epoch) if allocation else None
-        can_prefetch = data and data.allocation == allocation and data.loader.can_prefetch
-        if can_prefetch and not self._early_loads.has_window(job.request.spec):
-            self._read_ahead.add_request(job.request)
-        return self._compute_activations(job)
+        request, steps = job.request, self._compute_activations(job)
+        if (
+            find_loading_epoch(self._epochs, request.allocation)
+            and not request.head_allocation
+            and not self._early_loads.has_window(request.spec)
+        ):
+            return prefetch_waiting_request(split_request(self._epochs, request, request.first_row), steps)
+        return steps
 
     def _compute_activations(self, job: WindowJob) -> Generator[None, None, _ForwardOutcome]:
         request = job.request
@@ -306,7 +313,7 @@ class ClientWorker:
         label_parts = []
         sample_checksums: dict[tuple[ChunkKey, bytes], bytes] = {}
         try:
-            with self._read_ahead.begin_request(request, prefetch_chunks(chunks)):
+            with prefetch_chunks(chunks):
                 for chunk in chunks:
                     if activation_parts:
                         yield

@@ -1,24 +1,20 @@
 """A multi-label dataset for a directory of DICOM, PNG or JPEG files."""
 
-import contextlib
 import copy
 import functools
 import importlib
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from pathlib import Path
 
-import numpy as np
 import torch
-from numpy.typing import NDArray
 from torch.utils.data import Dataset
 
-from gpsl.data.image_files import UnreadableImageError, is_large_file, load_image
+from gpsl.data.image_files import UnreadableImageError, load_image
 from gpsl.data.labels import read_labels
 from gpsl.data.labels_file import LabelsFile, open_labels_file
 from gpsl.data.patients import ImagePatients
 from gpsl.data.pixel_cache import load_cached_pixels
 from gpsl.data.pixel_digests import report_cached_pixels, report_pixels
-from gpsl.data.prefetch import Prefetcher
 from gpsl.data.sample_tracing import report_source
 from gpsl.errors import ConfigurationError
 
@@ -42,7 +38,6 @@ class ImageDataset(Dataset[tuple[torch.Tensor, torch.Tensor]]):
     reports_pixels = True
     """The client compares them, and takes `directory` as a part of each id."""
 
-    _prefetchers: tuple[Prefetcher[NDArray[np.float32]], ...] = ()
     _labels_file: LabelsFile | None = None
     _patients: ImagePatients | None = None
 
@@ -118,8 +113,8 @@ class ImageDataset(Dataset[tuple[torch.Tensor, torch.Tensor]]):
             report_source(self._labels_file.key, self.sample_ids[index], self)
         if self._is_removed(index):
             raise UnreadableImageError(f"the labels file no longer lists {self._get_path(index)}")
-        pixels = load_cached_pixels((id(self), int(index)), lambda: self._take_pixels(index))
         path = self._get_path(index)
+        pixels = load_cached_pixels((id(self), int(index)), lambda: load_image(path, self.height, self.width))
         report_pixels(pixels, functools.partial(load_image, path), str(path) if self.stores_samples else None)
         image = torch.from_numpy(pixels).unsqueeze(0)
         return image if self.transform is None else self.transform(image), self.labels[index].float()
@@ -140,33 +135,6 @@ class ImageDataset(Dataset[tuple[torch.Tensor, torch.Tensor]]):
 
     def get_labels_file(self) -> LabelsFile | None:
         return self._labels_file
-
-    @contextlib.contextmanager
-    def prefetch_samples(self, indices: Iterable[int]) -> Iterator[None]:
-        """Decode the large images of `indices` on several cores while the block indexes them in that order.
-
-        `transform` still runs in the indexing thread, so its random numbers do not depend on timing.
-        """
-        prefetcher = Prefetcher(
-            lambda index: load_image(self._get_path(index), self.height, self.width),
-            (
-                index
-                for index in indices
-                if index < len(self.sample_ids) and is_large_file(self._get_path(index))
-            ),
-        )
-        self._prefetchers += (prefetcher,)
-        try:
-            yield
-        finally:
-            self._prefetchers = tuple(other for other in self._prefetchers if other is not prefetcher)
-            prefetcher.cancel_futures()
-
-    def _take_pixels(self, index: int) -> NDArray[np.float32]:
-        for prefetcher in self._prefetchers:
-            if future := prefetcher.pop_future(index):
-                return future.result()
-        return load_image(self._get_path(index), self.height, self.width)
 
     def _is_removed(self, index: int) -> bool:
         return bool(self._labels_file and self._labels_file.is_removed(self.sample_ids[index]))

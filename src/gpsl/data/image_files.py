@@ -1,6 +1,5 @@
 """Loads an image file in a decoder process, and distinguishes a bad file from an error of the host."""
 
-import contextlib
 import errno
 from pathlib import Path
 
@@ -10,7 +9,6 @@ from numpy.typing import NDArray
 from gpsl.data.decoder_process import DecoderPool
 from gpsl.errors import GpslError
 
-MIN_LARGE_FILE_BYTES = 2**17
 PATH_ERROR_NUMBERS = errno.ENOENT, errno.EACCES, errno.EISDIR, errno.ENOTDIR, errno.ELOOP, errno.ENAMETOOLONG
 
 _decoder_pool = DecoderPool()
@@ -33,10 +31,3 @@ def load_image(path: Path, height: int, width: int) -> NDArray[np.float32]:
         if error.errno not in PATH_ERROR_NUMBERS:
             raise
         raise UnreadableImageError(f"cannot load {path}: {error.strerror}") from error
-
-
-def is_large_file(path: Path) -> bool:
-    """Return whether decoding `path` takes long enough to pay for a prefetching thread."""
-    with contextlib.suppress(OSError):
-        return path.stat().st_size >= MIN_LARGE_FILE_BYTES
-    return False

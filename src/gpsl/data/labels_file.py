@@ -19,6 +19,7 @@ import hashlib
 import logging
 import math
 import time
+import weakref
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
@@ -45,6 +46,8 @@ _TRACKED_FILES: contextvars.ContextVar[list["LabelsFile"] | None] = contextvars.
 )
 _last_updates: dict[str, tuple[LabelTable, FileVersion | None]] = {}
 """By `LabelsFile.key`, so that the open epochs share one read of a changed file."""
+_used_files: "weakref.WeakSet[LabelsFile]" = weakref.WeakSet()
+_table_update_count = 0
 
 
 def allow_label_updates() -> None:
@@ -74,6 +77,12 @@ def count_corrections(files: Sequence["LabelsFile"]) -> int:
 def hash_tables(files: Sequence["LabelsFile"]) -> bytes:
     """Return a digest of the rows that a load has got from `files`, however often it opened each."""
     return b"".join(dict.fromkeys(file.table_digest for file in files))
+
+
+def count_table_updates() -> int:
+    """Update each file that this process has used. A forked process has the tables of one such count."""
+    count_corrections(list(_used_files))
+    return _table_update_count
 
 
 def hash_loaded_patients(files: Sequence["LabelsFile"]) -> frozenset[bytes]:
@@ -184,6 +193,7 @@ class LabelsFile:
 
     def is_removed(self, path: str) -> bool:
         """The Task may have added leading directories to `path`, or removed some."""
+        _used_files.add(self)
         self.update_table()
         if not self._removed_paths or path in self._path_set:
             return path in self._removed_paths
@@ -260,6 +270,7 @@ class LabelsFile:
         self._pending_table, self._read_version, self._pending_removals = table, version, removals
 
     def _apply_pending_table(self) -> None:
+        global _table_update_count
         table = self._pending_table
         if not table or time.monotonic() < self._pending_until:
             return
@@ -273,6 +284,7 @@ class LabelsFile:
         removed_paths = self._path_set - row_by_path.keys()
         corrected_count = int((labels != self._current_labels).any(1).sum())
         if corrected_count or removed_paths != self._removed_paths:
+            _table_update_count += 1
             logger.info(
                 "%s has changed: %d rows have other labels, and %d are removed",
                 self._path,

@@ -58,6 +58,10 @@ def report_cached_pixels(path: str, size: ImageSize, load_at_size: _Load) -> Non
         collector.add_image(digest, size, load_at_size)
 
 
+def get_collector() -> PixelCollector | None:
+    return _collector.get()
+
+
 def count_reported_images() -> int | None:
     """Return None if no collector is active, or if no image may have been cached."""
     collector = _collector.get()

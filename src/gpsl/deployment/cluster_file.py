@@ -25,7 +25,12 @@ class ClusterFile(RunSettings, frozen=True):
 
     def get_run_settings(self) -> RunSettings:
         return RunSettings(
-            self.training, self.cluster, self.task, has_independent_seeds=True, has_stable_split=True
+            self.training,
+            self.cluster,
+            self.task,
+            has_independent_seeds=True,
+            has_stable_split=True,
+            has_sample_seeds=True,
         )
 
 

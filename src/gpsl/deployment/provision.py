@@ -228,7 +228,10 @@ class _BundleWriter:
             election_timeout_ms=self.election_timeout_ms,
             clients=list(roster),
             # A client of 0.5.0 refuses a bundle with a setting that it lacks.
-            settings=self.settings and msgspec.structs.replace(self.settings, has_stable_split=msgspec.UNSET),
+            settings=self.settings
+            and msgspec.structs.replace(
+                self.settings, has_stable_split=msgspec.UNSET, has_sample_seeds=msgspec.UNSET
+            ),
             client_expiry=self.client_expiry,
         )
         credentials = Credentials.from_directory(directory)

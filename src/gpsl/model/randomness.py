@@ -1,6 +1,7 @@
 """Keys the global random generators, so that dropout and augmentation repeat after a restart."""
 
 import hashlib
+import marshal
 import random
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
@@ -36,7 +37,7 @@ def encode_generator_states() -> bytes:
     """Return a value that changes with every draw from the global CPU generators."""
     _, key, *counters = np.random.get_state()
     arrays = torch.get_rng_state().numpy(), np.asarray(key)
-    return b"".join(array.tobytes() for array in arrays) + repr((counters, random.getstate())).encode()
+    return b"".join(array.tobytes() for array in arrays) + marshal.dumps((counters, random.getstate()), 2)
 
 
 def save_generators() -> Callable[[], None]:

@@ -14,6 +14,7 @@ import torch
 from torch.utils._pytree import tree_map_only
 
 from gpsl.client.passes.engine import ClientEngine
+from gpsl.client.policy import ClientPolicy
 from gpsl.errors import DataError, DivergenceError
 from gpsl.ledger.commands import RecordEvaluation
 from gpsl.ledger.early_stopping import EarlyStopping
@@ -99,6 +100,7 @@ class LocalRun:
         self._workload, self._device = workload, device
         self._settings = settings = build_run_settings(limit_threads(workload))
         self._client_engine = ClientEngine(settings, device)
+        self._client_engine.loader_process_count = ClientPolicy().count_loader_processes()
         self._data = data = PooledData(workload, data_directories, self._client_engine)
         self.engine = engine = TrainingEngine(settings, device)
         total_steps = workload.length.total_steps

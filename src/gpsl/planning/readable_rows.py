@@ -18,7 +18,7 @@ def load_readable_rows(loader: SampleLoader, rows: Array, *keys: int | str) -> t
     """Return the indices of `rows` that are readable, and their batch unless there is none."""
     indices = np.arange(len(rows))
     if len(rows) > 1:  # A single sample of another shape would collate.
-        with contextlib.suppress(Exception), loader.prefetch_rows(rows):  # The search below finds the cause.
+        with contextlib.suppress(Exception):  # The search below finds the cause.
             return indices, check_finite(loader.load_rows(rows, *keys))
     indices = np.delete(indices, list(loader.find_unreadable_rows(rows)))
     while len(indices):

@@ -244,6 +244,7 @@ class LocalCluster:
             [str(path) for path in data_directories] if data_directories else None,
             self._options.device,
             [(name, end.fileno(), str(self._get_log_path(name))) for name, (_, end) in pairs.items()],
+            count_usable_cores() // self.host_count,
         )
         with contextlib.ExitStack() as stack:
             descriptors = [stack.enter_context(end).fileno() for _, end in pairs.values()]

@@ -9,6 +9,7 @@ from pathlib import Path
 import msgspec
 
 from gpsl.client.connection.runner import ClientConfig, ClientRunner, ComputeResources
+from gpsl.client.policy import ClientPolicy
 from gpsl.consensus.replica_set import ReplicaAddress, ReplicaSet
 from gpsl.errors import TaskError
 from gpsl.heap import retain_freed_memory
@@ -64,7 +65,8 @@ class _Host:
         self._population = build_population(config.workload.population, config.workload.training.seed)
         workload = msgspec.structs.replace(config.workload, off_periods=())  # The launcher applies those.
         self._profiles = build_link_profiles(workload, self._population)
-        self._resources = ComputeResources(select_device(config.device))
+        policy = ClientPolicy(max_loader_processes=config.core_count if config.core_count > 1 else 0)
+        self._resources = ComputeResources(select_device(config.device), policy=policy)
         self._network = HostNetwork()
         self._links: dict[int, SimulatedLink] = {}
         self._runners: dict[int, ClientRunner] = {}

@@ -18,6 +18,8 @@ class HostConfig(msgspec.Struct):
     device: str
     forked_hosts: list[tuple[str, int, str]] = []
     """The name, socket descriptor and log path of each further host that this one starts."""
+    core_count: int = 1
+    """Each host's share of the machine."""
 
 
 class ActOnClients(Message):

@@ -81,4 +81,5 @@ def build_run_settings(workload: Workload) -> RunSettings:
         task_config | workload.task,
         has_independent_seeds=True,
         has_stable_split=True,
+        has_sample_seeds=True,
     )

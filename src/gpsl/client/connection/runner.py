@@ -30,6 +30,7 @@ from gpsl.client.connection.protocol import (
 )
 from gpsl.client.connection.replica_addresses import ReplicaAddresses
 from gpsl.client.datasets.sample_list import derive_salt
+from gpsl.client.loaders.parallel_loads import stop_idle_processes
 from gpsl.client.package_store import PackageStore
 from gpsl.client.passes.engine import ClientEngine
 from gpsl.client.passes.pass_cache import PassCache
@@ -69,6 +70,7 @@ MAX_RETRY_DELAY_S = 4.0
 MIN_UPLOAD_BACKLOG_BYTES = 2**18
 BACKLOG_POLL_INTERVAL_S = 0.01
 HOURS_CHECK_INTERVAL_S = 1.0
+MAX_LOADER_IDLE_S = 120.0
 
 _decoder = msgspec.msgpack.Decoder(wire.GatewayMessage)
 
@@ -105,6 +107,7 @@ class ComputeResources:
                 if not self._has_own_host:
                     engine.share_task(self.shared_task)
             engine.on_progress = self._report_progress
+            engine.loader_process_count = engine.policy.count_loader_processes()
             self._engine = announcement.task_key, engine
         return self._engine[1]
 
@@ -458,6 +461,7 @@ class ClientRunner:
 
     def _handle_heartbeat_timer(self) -> None:
         self._addresses.retry_failed_write()
+        stop_idle_processes(MAX_LOADER_IDLE_S)
         self._apply_hours()
         for replica, link in list(self._links.items()):
             if link.silence.update_counter(link.connection.received_bytes) >= wire.SILENT_HEARTBEAT_LIMIT:

@@ -1,14 +1,21 @@
-"""Loads rows of a Task's dataset from a keyed random state."""
+"""Loads rows of a Task's dataset from a keyed random state.
+
+Each sample has a random state of its own, from the load's keys and its offset, and loads with one PyTorch
+thread. So a batch has the same bits whichever processes load its samples.
+"""
 
 import asyncio
 import contextlib
+import pickle
 import signal
+import time
 from collections.abc import Callable, Iterable, Iterator, Sized
 from typing import Any
 
+import numpy as np
 import torch
 from torch.utils._pytree import tree_map_only
-from torch.utils.data import Dataset, Subset, TensorDataset, default_collate
+from torch.utils.data import Dataset, TensorDataset, default_collate
 
 from gpsl.client.datasets.dataset_layers import (
     find_wrapped_dataset,
@@ -17,10 +24,13 @@ from gpsl.client.datasets.dataset_layers import (
     may_reorder_rows,
 )
 from gpsl.client.datasets.interruption import INTERRUPTION_CHECK
+from gpsl.client.loaders.parallel_loads import MAX_WINDOW_JOBS, Job, Keys, ParallelLoads, Result
+from gpsl.client.loaders.sample_pickling import pickle_sample
 from gpsl.client.passes.engine import ClientEngine
-from gpsl.data.pixel_digests import count_reported_images
+from gpsl.data.labels_file import count_table_updates
+from gpsl.data.pixel_digests import ImageSize, PixelCollector, count_reported_images, get_collector
 from gpsl.errors import TaskError
-from gpsl.model.loading import convert_task_errors, describe_exception
+from gpsl.model.loading import describe_exception
 from gpsl.model.private_generators import PrivateGenerators
 from gpsl.model.randomness import encode_generator_states, seed_generators
 from gpsl.sampling.draws import Array
@@ -45,26 +55,30 @@ class RowReader:
         self.probe_timeout_s = PROBE_TIMEOUT_FRACTION * base_timeout_s
         self._has_load_batch = hasattr(dataset, "load_batch")
         self._generators = PrivateGenerators(dataset)
+        self._has_sample_jobs = bool(engine.settings.has_sample_seeds) and not self._has_load_batch
+        self._is_random = False
+        """Until a sample has drawn a random number, one seed for a whole load gives the same samples."""
+        self._last_load_has_drawn: bool | None = None
+        """None if the generators have to tell."""
+        self._keeps_results = False
+        """Whether the samples of the present loads are loaded once more afterwards."""
+        self._parallel_loads = ParallelLoads(
+            self._run_job, lambda: (engine.load_count, count_table_updates())
+        )
+        self._parallel_loads.max_process_count = engine.loader_process_count
 
     @property
-    def can_prefetch(self) -> bool:
-        dataset: Any = self.dataset
-        while type(dataset) is Subset:
-            dataset = dataset.dataset
-        return bool(getattr(dataset, "prefetch_samples", None))
+    def has_processes(self) -> bool:
+        return self._parallel_loads.is_running
 
-    @contextlib.contextmanager
-    def prefetch_rows(self, rows: Iterable[int]) -> Iterator[None]:
-        """Let a dataset with `prefetch_samples` load `rows` ahead of the block, which loads them in order."""
-        dataset: Any = self.dataset
-        rows = (int(row) for row in rows if row >= 0)
-        while type(dataset) is Subset:
-            dataset, rows = dataset.dataset, map(int, map(dataset.indices.__getitem__, rows))
-        with contextlib.ExitStack() as stack:
-            if prefetch_samples := getattr(dataset, "prefetch_samples", None):
-                with convert_task_errors("prefetch_samples"):
-                    stack.enter_context(prefetch_samples(rows))
-            yield
+    def prefetch_loads(self, loads: Iterable[tuple[Array, Keys]]) -> contextlib.AbstractContextManager[None]:
+        """Let slow samples load ahead of the block, which calls `load_rows` with each of `loads` in order."""
+        jobs = (job for rows, keys in loads for job in self._list_jobs(rows, keys) if min(job.rows) >= 0)
+        return self._parallel_loads.prefetch_jobs(jobs)
+
+    def prefetch_rows(self, rows: Iterable[int], *keys: int | str) -> contextlib.AbstractContextManager[None]:
+        """Like `prefetch_loads`, for one load of each row. The default key is "probe"."""
+        return self.prefetch_loads((np.array([row]), keys or ("probe",)) for row in rows)
 
     def load_rows(self, rows: Array, *keys: int | str) -> tuple[Any, torch.Tensor]:
         """Return collated inputs and labels. `keys` determine the random state of augmentations."""
@@ -72,12 +86,10 @@ class RowReader:
             raise LookupError("the sample is no longer in the dataset")
         if check_interruption := INTERRUPTION_CHECK.get():
             check_interruption()
-        self._seed_generators(keys)
-        image_count = count_reported_images() or 0
         try:
             with self.engine.server_values.watch_sample_load():
                 self.engine.on_progress()
-                batch = self._load_batch(rows)
+                batch = self._load_batch(rows, keys)
                 self.engine.on_progress()
         except (SystemExit, asyncio.CancelledError) as error:
             raise convert_base_exception(error) from error
@@ -85,8 +97,6 @@ class RowReader:
             raise TaskError(
                 "a dataset item must be a pair (input, label) whose label is a number or a tensor"
             )
-        if (count := count_reported_images()) is not None and count - image_count < len(rows):
-            _report_cached_images(self.dataset, rows)
         return batch[0], batch[1]
 
     def adopt_generators(self, inner_reader: "RowReader") -> None:
@@ -99,6 +109,8 @@ class RowReader:
 
     def has_drawn(self, *keys: int | str) -> bool:
         """Return whether the last `load_rows`, which had `keys`, drew a random number."""
+        if self._last_load_has_drawn is not None:
+            return self._last_load_has_drawn
         states = self.encode_random_states()
         self._seed_generators(keys)
         return states != self.encode_random_states()
@@ -110,18 +122,151 @@ class RowReader:
         seed_generators(self.engine.device, *keys, shares_seed=shares_seed)
         seed(*keys)
 
-    def _load_batch(self, rows: Array) -> Any:
-        dataset = self.dataset
-        if not self._has_load_batch:
-            if type(dataset) is TensorDataset and all(map(_is_plain_tensor, dataset.tensors)):
-                return [tensor[torch.from_numpy(rows.astype("int64"))] for tensor in dataset.tensors]
-            return default_collate(
-                [dataset[row] for row in _iterate_interruptibly(rows.tolist(), self.engine.on_progress)]
-            )
-        batch = dataset.load_batch(rows)  # It may reuse buffers.
-        if type(batch) is tuple and len(batch) == 2 and type(batch[0]) is type(batch[1]) is torch.Tensor:
-            return batch[0].clone(), batch[1].clone()  # `tree_map_only` costs more than these copies.
-        return tree_map_only(torch.Tensor, torch.clone, batch)
+    def _list_jobs(self, rows: Array, keys: Keys) -> list[Job]:
+        if not self._has_sample_jobs:
+            return [Job(tuple(rows.tolist()), keys)]
+        return [Job((row,), _get_sample_keys(keys, offset)) for offset, row in enumerate(rows.tolist())]
+
+    def _load_batch(self, rows: Array, keys: Keys) -> Any:
+        dataset, self._last_load_has_drawn = self.dataset, None
+        if (
+            type(dataset) is TensorDataset
+            and not self._has_load_batch
+            and all(map(_is_plain_tensor, dataset.tensors))
+        ):
+            self._last_load_has_drawn = False
+            return [tensor[torch.from_numpy(rows.astype("int64"))] for tensor in dataset.tensors]
+        if self._has_sample_jobs and len(rows) > 1:
+            values = self._load_first_samples(rows, keys)
+            if len(values) < len(rows):
+                values += self._take_values(self._list_jobs(rows, keys)[len(values) :])
+        elif self._parallel_loads.start_if_worthwhile() and self._parallel_loads.is_prefetched(
+            job := self._list_jobs(rows, keys)[0]
+        ):
+            values = self._take_values([job])
+        else:
+            with _use_one_thread():
+                values = [self._load_value(rows, keys)]
+        return default_collate(values) if self._has_sample_jobs else values[0]
+
+    def _load_first_samples(self, rows: Array, keys: Keys) -> list[Any]:
+        """Load `rows` in this process, until the loader processes can take the others."""
+        samples: list[Any] = []
+        if self._parallel_loads.start_if_worthwhile():
+            return samples
+        self._seed_generators(keys)
+        states = None if self._is_random else self.encode_random_states()
+        try:
+            with _use_one_thread(), self._report_cached_images(rows):
+                for row in _iterate_interruptibly(rows.tolist(), self.engine.on_progress):
+                    if samples and self._is_random:
+                        self._seed_generators(_get_sample_keys(keys, len(samples)))
+                    started_at = time.perf_counter()
+                    samples.append(self.dataset[row])
+                    self._parallel_loads.record_own_load(time.perf_counter() - started_at)
+                    if self._parallel_loads.start_if_worthwhile():
+                        break
+        except Exception:
+            if states is None or states == self.encode_random_states():
+                raise
+        if states is not None and states != self.encode_random_states():
+            self._is_random = True
+            return self._load_first_samples(rows, keys)
+        self._last_load_has_drawn = self._is_random
+        return samples
+
+    def _load_value(self, rows: Array, keys: Keys) -> Any:
+        """Return the sample of a job of one sample, or else the batch."""
+        self._seed_generators(keys)
+        started_at = time.perf_counter()
+        with self._report_cached_images(rows):
+            if self._has_load_batch:
+                value = _copy_batch(self.dataset.load_batch(rows))
+            else:
+                value = [
+                    self.dataset[row]
+                    for row in _iterate_interruptibly(rows.tolist(), self.engine.on_progress)
+                ]
+                value = value[0] if self._has_sample_jobs else default_collate(value)
+        self._parallel_loads.record_own_load(time.perf_counter() - started_at)
+        return value
+
+    def _take_values(self, jobs: list[Job]) -> list[Any]:
+        values, taken = [], list[tuple[Job, Result]]()
+        collector, has_drawn = get_collector(), bool(self._last_load_has_drawn)
+        sizes, check_interruption = frozenset(collector.sizes if collector else ()), INTERRUPTION_CHECK.get()
+        try:
+            for index, job in enumerate(jobs):
+                next_jobs = jobs[index : index + MAX_WINDOW_JOBS]
+                if result := self._parallel_loads.take_result(next_jobs, sizes, check_interruption):
+                    taken.append((job, result))
+                    values.append(pickle.loads(result.content))
+                    if collector:
+                        collector.digests.update(result.pixel_digests)
+                    if result.is_modified:
+                        self.engine.modified_dataset_types.add(type(self.dataset))
+                else:
+                    with _use_one_thread():
+                        values.append(self._load_value(np.array(job.rows), job.keys))
+                self._last_load_has_drawn = None
+                has_drawn |= result.has_drawn if result else self.has_drawn(*job.keys)
+                self._parallel_loads.record_outcome(has_failed=result is None)
+                self.engine.on_progress()
+        except Exception:
+            self._parallel_loads.return_results(taken)
+            raise
+        if self._keeps_results:
+            self._parallel_loads.return_results(taken)
+        self._last_load_has_drawn = has_drawn
+        return values
+
+    def _run_job(self, job: Job, digest_sizes: frozenset[ImageSize]) -> Result:
+        """This runs in a loader process."""
+        started_at, self._last_load_has_drawn, self.engine.on_progress = time.monotonic(), None, lambda: None
+        INTERRUPTION_CHECK.set(None)
+        if torch.get_num_threads() > 1:
+            torch.set_num_threads(1)
+        with PixelCollector(digest_sizes) as digests:
+            content = pickle_sample(self._load_value(np.array(job.rows), job.keys))
+        has_drawn = self.has_drawn(*job.keys)
+        is_modified = self._has_modified_sample(job, content, has_drawn)
+        return Result(
+            job.keys, digest_sizes, started_at, time.monotonic(), content, has_drawn, digests, is_modified
+        )
+
+    def _has_modified_sample(self, job: Job, content: bytes, has_drawn: bool) -> bool:
+        """Return whether `job`, which a loader process has just run, has changed a stored sample."""
+        return False
+
+    @contextlib.contextmanager
+    def _report_cached_images(self, rows: Array) -> Iterator[None]:
+        image_count = count_reported_images() or 0
+        yield
+        if (count := count_reported_images()) is not None and count - image_count < len(rows):
+            _report_cached_images(self.dataset, rows)
+
+
+def _get_sample_keys(keys: Keys, offset: int) -> Keys:
+    return (*keys, "sample", offset) if offset else keys
+
+
+@contextlib.contextmanager
+def _use_one_thread() -> Iterator[None]:
+    """A forked process cannot use OpenMP's threads, and their number changes the rounding of a sum."""
+    if (thread_count := torch.get_num_threads()) > 1:
+        torch.set_num_threads(1)
+    try:
+        yield
+    finally:
+        if thread_count > 1:
+            torch.set_num_threads(thread_count)
+
+
+def _copy_batch(batch: Any) -> Any:
+    """`load_batch` may reuse its buffers."""
+    if type(batch) is tuple and len(batch) == 2 and type(batch[0]) is type(batch[1]) is torch.Tensor:
+        return batch[0].clone(), batch[1].clone()  # `tree_map_only` costs more than these copies.
+    return tree_map_only(torch.Tensor, torch.clone, batch)
 
 
 def _report_cached_images(dataset: Any, rows: Array) -> None:

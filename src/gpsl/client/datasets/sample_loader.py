@@ -4,18 +4,21 @@ import bisect
 import contextlib
 import itertools
 import logging
+import pickle
+import time
 from collections.abc import Callable, Iterator
 from typing import Any
 
 import numpy as np
 import torch
 from torch.utils._pytree import tree_leaves
-from torch.utils.data import Dataset, TensorDataset
+from torch.utils.data import Dataset, TensorDataset, default_collate
 
 from gpsl.client.datasets.batch_mixing import check_batch_mixing
 from gpsl.client.datasets.dataset_layers import iterate_base_datasets
 from gpsl.client.datasets.row_reader import RowReader
 from gpsl.client.datasets.sample_errors import describe_kind, find_host_error
+from gpsl.client.loaders.parallel_loads import Job
 from gpsl.client.passes.engine import ClientEngine
 from gpsl.client.passes.inputs import check_finite, iterate_tensors
 from gpsl.data.pixel_cache import cache_pixels
@@ -36,6 +39,9 @@ MIN_ROWS_FOR_OUTAGE = 4
 MAX_LOGGED_ROWS = 10
 CHUNK_BYTES = 8 * 2**20
 MAX_CHUNK_ROWS = 1024
+MAX_REPETITION_S = 0.05
+"""One load of the check for a modified sample repeats a slow sample fewer times."""
+CHECKED_JOB_INTERVAL = 256
 
 
 class SampleShapeError(Exception):
@@ -63,7 +69,15 @@ class SampleLoader(RowReader):
         self._stores_samples = any(
             getattr(base, "stores_samples", type(base) is not TensorDataset) for base in bases
         )
+        self._content_hashes: dict[int, int] = {}
+        """Of each job that this loader process has run, by the hash of its rows."""
         self.raise_if_modified()
+        self._parallel_loads.max_process_count = 0  # The probes change the state that their loads read.
+        self._probe_dataset()
+        self._parallel_loads.max_process_count = engine.loader_process_count
+
+    def _probe_dataset(self) -> None:
+        dataset, engine = self.dataset, self.engine
         row, error = self._probe_rows()
         if error and not isinstance(error, FloatingPointError):
             if self.row_count >= MIN_ROWS_FOR_OUTAGE:
@@ -74,7 +88,9 @@ class SampleLoader(RowReader):
             self._generators = PrivateGenerators(dataset)  # The first load may have created some.
             row = self._select_typical_row(row)
             with convert_task_errors("the client model's forward pass"):
+                started_at = time.perf_counter()
                 inputs, labels = self.load_rows(np.array([row, row]), "probe")
+                max_count = int(2 * MAX_REPETITION_S / (time.perf_counter() - started_at))
                 self._sample_shapes = _list_shapes((inputs, labels))
                 self.layout = engine.measure_layout(inputs, labels)
                 if not engine.is_model_checked:
@@ -82,7 +98,9 @@ class SampleLoader(RowReader):
                     check_batch_mixing(self, row)
                     self._check_model(row, inputs)
             row_bytes = max(sum(map(len, _encode_tensors(inputs))) // 2, self.layout.activation.row_bytes)
-            self._check_repeatability(np.full(min(max(CHUNK_BYTES // row_bytes, 2), PROBE_ROW_COUNT), row))
+            self._check_repeatability(
+                np.full(max(min(CHUNK_BYTES // row_bytes, PROBE_ROW_COUNT, max_count), 2), row)
+            )
             input_bytes = inputs[0].nbytes if isinstance(inputs, torch.Tensor) else 0
             automatic_size = CHUNK_BYTES // max(input_bytes, self.layout.activation.row_bytes)
             self.chunk_size = engine.training.client_chunk_size or min(max(automatic_size, 1), MAX_CHUNK_ROWS)
@@ -92,7 +110,10 @@ class SampleLoader(RowReader):
         self.raise_if_modified()
         with cache_pixels() if self._stores_samples else contextlib.nullcontext():
             batch = self.load_rows(rows, *keys)
-            if self._stores_samples or self.is_random is False:
+            if self._parallel_loads.start_if_worthwhile():  # The loader processes check their own copies.
+                self.is_random = self.is_random or self.has_drawn(*keys)
+                self.raise_if_modified()
+            elif self._stores_samples or self.is_random is False:
                 has_drawn = self.has_drawn(*keys)
                 self.is_random = self.is_random or has_drawn
                 if self._stores_samples:
@@ -126,8 +147,12 @@ class SampleLoader(RowReader):
         `get_name` names such an index in the log.
         Raise `DataError` if the host fails or no sample is readable, because an outage must not drop samples.
         """
-        with self.prefetch_rows(rows):
-            errors = {index: error for index, row in enumerate(rows) if (error := self.check_row(row))}
+        self._keeps_results = True
+        try:
+            with self.prefetch_rows(rows):
+                errors = self._find_row_errors(rows, 0, len(rows))
+        finally:
+            self._keeps_results = False
         kinds = {index: describe_sample_error(error) for index, error in errors.items()}
         for index, error in itertools.islice(errors.items(), MAX_LOGGED_ROWS):
             name = get_name(index) if get_name else f"dataset row {rows[index]}"
@@ -137,6 +162,21 @@ class SampleLoader(RowReader):
         if errors and self.has_outage():
             raise DataError(f"no sample of its dataset is readable ({min(kinds.values())})")
         return kinds
+
+    def _find_row_errors(self, rows: Array, start: int, stop: int) -> dict[int, Exception]:
+        """Divide the rows of `load_batch` into halves, because its cost is mostly that of the call."""
+        if not self._has_load_batch or stop - start <= 2:
+            return {index: error for index in range(start, stop) if (error := self.check_row(rows[index]))}
+        errors, middle = dict[int, Exception](), (start + stop) // 2
+        for part_start, part_stop in (start, middle), (middle, stop):
+            if not self._is_typical_batch(rows[part_start:part_stop]):
+                errors |= self._find_row_errors(rows, part_start, part_stop)
+        return errors
+
+    def _is_typical_batch(self, rows: Array) -> bool:
+        with contextlib.suppress(Exception):
+            return _list_shapes(check_finite(self.load_rows(rows, "probe"))) == self._sample_shapes
+        return False
 
     def has_outage(self) -> bool:
         return self.row_count >= MIN_ROWS_FOR_OUTAGE and self._probe_rows()[1] is not None
@@ -232,6 +272,18 @@ class SampleLoader(RowReader):
         if is_modified:
             self.engine.modified_dataset_types.add(type(self.dataset))
             raise SampleModifiedError
+
+    def _has_modified_sample(self, job: Job, content: bytes, has_drawn: bool) -> bool:
+        """A change stays in this process. So check a sample of the jobs, and each that gave other values."""
+        if not self._stores_samples:
+            return False
+        is_sampled, content_hash = len(self._content_hashes) % CHECKED_JOB_INTERVAL == 0, hash(content)
+        if self._content_hashes.setdefault(hash(job.rows), content_hash) != content_hash or is_sampled:
+            value = pickle.loads(content)
+            with contextlib.suppress(SampleModifiedError), cache_pixels():
+                batch = default_collate([value]) if self._has_sample_jobs else value
+                self._compare_loads(batch, np.array(job.rows), job.keys, has_drawn)
+        return type(self.dataset) in self.engine.modified_dataset_types
 
     def _check_weight_independence(self, rows: Array) -> None:
         try:

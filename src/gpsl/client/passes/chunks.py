@@ -5,8 +5,8 @@ import itertools
 import logging
 import math
 import time
-from collections.abc import Iterable, Iterator
-from typing import Any, NamedTuple
+from collections.abc import Generator, Iterable
+from typing import Any, NamedTuple, TypeVar
 
 import numpy as np
 import torch
@@ -18,6 +18,7 @@ from gpsl.client.datasets.sample_loader import (
     describe_sample_error,
     raise_if_host_error,
 )
+from gpsl.client.loaders.parallel_loads import MAX_AGE_S
 from gpsl.client.passes.inputs import hash_batch, measure_magnitude
 from gpsl.client.passes.pass_cache import ChunkKey
 from gpsl.data.pixel_digests import ImageSize, PixelCollector
@@ -32,8 +33,8 @@ from gpsl.sampling.permutation import (
 
 logger = logging.getLogger(__name__)
 
-MAX_AGE_S = 30.0
-"""A sample that is deleted or changed after an early load, or that of a tail, can be sent for this long."""
+_Step = TypeVar("_Step")
+_Reply = TypeVar("_Reply")
 
 
 class LoadedBatch(NamedTuple):
@@ -67,7 +68,7 @@ class Chunk(NamedTuple):
     def hash_current_samples(self) -> bytes | None:
         """Return None if they are unreadable. Unless the epoch is selected, only a match is conclusive."""
         loader, rows = self.data.loader, self.dataset_rows
-        with contextlib.suppress(Exception), loader.prefetch_rows(rows):
+        with contextlib.suppress(Exception):
             if not self.data.needs_load:
                 return hash_batch([], loader.load_rows(rows, *self.key), b"")
         return None
@@ -231,15 +232,29 @@ def run_chunk_forward(
     return inputs, labels, activations
 
 
-def prefetch_chunks(chunks: Iterable[Chunk]) -> contextlib.AbstractContextManager[None]:
-    unread = [c for c in chunks if not (c.early_batch or c.is_preloaded) and c.data.loader.can_prefetch]
-    return _prefetch_rows(unread) if unread else contextlib.nullcontext()
+def find_loading_epoch(epochs: OpenEpochs, allocation: Allocation | None) -> EpochData | None:
+    """Return the open epoch of `allocation` if its loader processes run. That calls no dataset method."""
+    data = epochs.data_by_epoch.get(allocation.epoch) if allocation else None
+    return data if data and data.loader.has_processes and data.allocation == allocation else None
 
 
-@contextlib.contextmanager
-def _prefetch_rows(chunks: list[Chunk]) -> Iterator[None]:
-    with contextlib.ExitStack() as stack:
-        for loader, group in itertools.groupby(chunks, lambda chunk: chunk.data.loader):
-            rows = itertools.chain.from_iterable(chunk.dataset_rows for chunk in list(group))
-            stack.enter_context(loader.prefetch_rows(rows))
-        yield
+def prefetch_chunks(chunks: Iterable[Chunk]) -> contextlib.ExitStack:
+    """The prefetch starts at once, and ends when the result is closed."""
+    stack, unread = contextlib.ExitStack(), (c for c in chunks if not (c.early_batch or c.is_preloaded))
+    for loader, group in itertools.groupby(unread, lambda chunk: chunk.data.loader):
+        stack.enter_context(loader.prefetch_loads((chunk.dataset_rows, chunk.key) for chunk in list(group)))
+    return stack
+
+
+def prefetch_waiting_request(
+    chunks: Iterable[Chunk], steps: Generator[_Step, None, _Reply]
+) -> Generator[_Step, None, _Reply]:
+    """Return `steps`, and prefetch `chunks` from now until those end or are discarded."""
+
+    def run_steps() -> Generator[Any, None, _Reply]:
+        with prefetch_chunks(chunks):
+            yield
+            return (yield from steps)
+
+    next(started_steps := run_steps())
+    return started_steps

@@ -14,8 +14,8 @@ from typing import NamedTuple
 import numpy as np
 
 from gpsl.client.datasets.open_epochs import OpenEpochs
+from gpsl.client.loaders.parallel_loads import MAX_AGE_S
 from gpsl.client.passes.chunks import (
-    MAX_AGE_S,
     Chunk,
     LoadedBatch,
     prefetch_chunks,

@@ -115,6 +115,8 @@ class ClientEngine:
         self.last_loaded_epoch: int | None = None
         """The epoch of the last `load_dataset` call on `task`, for any client."""
         self.load_count = 0
+        self.loader_process_count = 0
+        """The most processes that load a slow dataset. With 0, this process loads every sample."""
         self.on_progress: Callable[[], None] = lambda: None
         """Is called before and after each load of samples."""
         self.client_indices: set[int] = set()

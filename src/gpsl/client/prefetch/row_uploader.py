@@ -5,12 +5,18 @@ from collections.abc import Callable, Generator
 from contextlib import AbstractContextManager, nullcontext
 from typing import NamedTuple
 
-from gpsl.client.datasets.open_epochs import OpenEpochs
+from gpsl.client.datasets.open_epochs import EpochData, OpenEpochs
 from gpsl.client.datasets.unreadable_samples import discard_failed_datasets
 from gpsl.client.passes.byte_parts import join_parts
-from gpsl.client.passes.chunks import InputOutlierError
+from gpsl.client.passes.chunks import Chunk, InputOutlierError, prefetch_chunks
 from gpsl.client.prefetch.recheck import Rechecker
-from gpsl.client.prefetch.row_chunks import ChunkRows, UnreadableBurstError, compute_chunk, find_chunk
+from gpsl.client.prefetch.row_chunks import (
+    ChunkRows,
+    UnreadableBurstError,
+    compute_chunk,
+    find_chunk,
+    get_chunk_size,
+)
 from gpsl.client.records import MAX_RECORDED_LABEL_BYTES
 from gpsl.client.upload_records import UploadRecord
 from gpsl.data.pixel_digests import ImageSize
@@ -77,18 +83,20 @@ class RowUploader:
             burst = error.failures
             return wire.RowFailure(request.request_id, burst.detail, burst.burst_size, burst.burst_ranges)
 
-    def _prefetch_samples(self, request: wire.RowRequest) -> AbstractContextManager[None]:
-        """Let the dataset decode the samples of the request's later chunks during the earlier ones."""
-        epochs, last_rank = self._epochs, request.first_rank + request.row_count - 1
+    def list_unsent_chunks(self, request: wire.RowRequest, data: EpochData) -> list[Chunk]:
+        """Return the chunks of `request` that have to be computed."""
+        unsent, size = self._find_unsent_rows(request, request.first_rank), get_chunk_size(data.loader)
+        start = unsent.rows.stop_rank if unsent else max(request.first_rank, 0) // size * size
+        stop = min(request.first_rank + request.row_count, request.allocation.sample_count)
+        return [find_chunk(self._epochs, data, rank) for rank in range(start, stop, size)]
+
+    def _prefetch_samples(self, request: wire.RowRequest) -> AbstractContextManager[object]:
+        """Let the samples of the request's later chunks load during the earlier ones."""
         unsent = self._find_unsent_rows(request, request.first_rank)
-        if unsent and last_rank < unsent.rows.stop_rank:
+        if unsent and request.first_rank + request.row_count <= unsent.rows.stop_rank:
             return nullcontext()
-        data = epochs.select_epoch(epochs.open_allocation(request.allocation))
-        first, last = (find_chunk(epochs, data, rank) for rank in (request.first_rank, last_rank))
-        ranks = slice(
-            unsent.rows.stop_rank if unsent else first.first_row, last.first_row + len(last.indices)
-        )
-        return data.loader.prefetch_rows(data.committed_list.get_rows(epochs.get_rank_order(data)[ranks]))
+        data = self._epochs.select_epoch(self._epochs.open_allocation(request.allocation))
+        return prefetch_chunks(self.list_unsent_chunks(request, data))
 
     def _find_unsent_rows(self, request: wire.RowRequest, rank: int) -> _UnsentRows | None:
         """A rank that is requested again is not among them, so it is loaded again."""
