@@ -5,6 +5,7 @@ import os
 import subprocess
 import time
 from collections import OrderedDict
+from pathlib import Path
 
 import numpy as np
 import torch
@@ -54,6 +55,31 @@ class ImageTask(gpsl.Task):
 class FrozenImageTask(ImageTask):
     def build_client_model(self):
         return super().build_client_model().requires_grad_(False)
+
+
+def raise_device_error(*_):
+    raise RuntimeError("CUDA error: an illegal memory access was encountered")
+
+
+class FailingDeviceTask(ImageTask):
+    """The file NAME in `trigger_directory` holds the number of further processes that fail at NAME."""
+
+    def build_client_model(self):
+        model = super().build_client_model()
+        model.register_forward_pre_hook(lambda *_: self.fail_device("forward"))
+        return model
+
+    def compute_metrics(self, outputs, labels):
+        self.fail_device("metrics")
+        return {}
+
+    def fail_device(self, name):
+        torch.cpu.synchronize()
+        path = Path(self.config["trigger_directory"], name)
+        if path.exists() and (count := int(path.read_text())):
+            path.write_text(str(count - 1))
+            torch.cpu.synchronize = raise_device_error  # The error is sticky.
+            raise_device_error()
 
 
 def load_images(directory, labels_file, classes=CLASSES):

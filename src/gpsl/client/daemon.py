@@ -29,6 +29,7 @@ from gpsl.client.task_scope import call_task_code
 from gpsl.deployment.packages.signing import compute_package_id
 from gpsl.errors import ConfigurationError, GpslError, TaskError
 from gpsl.heap import retain_freed_memory
+from gpsl.model.device_errors import is_device_usable
 from gpsl.model.loading import import_task_class
 from gpsl.model.task_modules import TASK_MODULES
 from gpsl.processes import exit_with_parent
@@ -111,7 +112,7 @@ class _LoggingRunner(ClientRunner):
 
 
 class _SingleRunRunner(_LoggingRunner):
-    """Stops, and sets `needs_restart`, at an announcement that needs a new import of the Task."""
+    """Stops, and sets `needs_restart`, when the Task needs a new import or the device has failed."""
 
     def __init__(self, config: ClientConfig, process: ProcessContext, dialer: Dialer) -> None:
         resources = ComputeResources(process.device, has_own_host=True, policy=config.policy)
@@ -127,6 +128,7 @@ class _SingleRunRunner(_LoggingRunner):
         self.needs_restart = asyncio.Event()
         self._run_id: bytes | None = None
         self._is_revoked = False
+        self._device, self._has_device_failed = process.device, False
         self._served_code: tuple[str, dict[str, bytes] | None] | None = None
         self._import_error: TaskError | None = None
         self._package_id: str | None = None
@@ -174,6 +176,8 @@ class _SingleRunRunner(_LoggingRunner):
         return worker
 
     def send(self, replica: int, message: wire.ClientMessage) -> None:
+        if self._has_device_failed and not isinstance(message, wire.Problem):
+            return  # The leader repeats its request, and would record a validation reply's error.
         if self._check_approval():  # Heartbeats check it for an idle client.
             super().send(replica, message)
 
@@ -198,6 +202,11 @@ class _SingleRunRunner(_LoggingRunner):
     def report_failure(self, error: Exception) -> None:
         if not self.needs_restart.is_set():
             super().report_failure(error)
+        if not (self._has_device_failed or is_device_usable(self._device)):
+            logger.error("restarting, because the device %s has failed", self._device)
+            self._has_device_failed = True
+            self._loop.call_later(RESTART_DELAY_S, self.stop)
+            self._loop.call_later(RESTART_DELAY_S, self.needs_restart.set)
 
     def fork_reporter(self, lock_descriptor: int) -> int | None:
         """Return the id of a child that reports the restart as load time, so that no timeout expires."""

@@ -19,6 +19,7 @@ def require_deterministic_kernels(device: torch.device) -> None:
     _disable_compilers()
     if device.type != "cuda":
         return
+    _disable_native_overrides()
     os.environ.setdefault("CUBLAS_WORKSPACE_CONFIG", ":4096:8")
     torch.backends.cudnn.deterministic = True
     torch.backends.cudnn.benchmark = False  # It would choose kernels by their measured time.
@@ -54,6 +55,13 @@ def _disable_compilers() -> None:
         torch.compiler.set_stance("force_eager")
 
 
+def _disable_native_overrides() -> None:
+    """Since 2.13, PyTorch runs some CUDA operators through Triton, which needs a C compiler and a home."""
+    if backend := getattr(torch.backends, "python_native", None):
+        for language in backend.available_dsls:
+            getattr(backend, language).disable()
+
+
 def describe_nondeterministic_kernel(error: BaseException) -> str | None:
     """Replace PyTorch's message, which advises turning the requirement off."""
     operation, separator, _ = str(error).partition(" does not have a deterministic implementation")
@@ -61,5 +69,5 @@ def describe_nondeterministic_kernel(error: BaseException) -> str | None:
         return None
     return (
         f"{operation} has no deterministic kernel, so a failover would change the weights; replace the "
-        "layer (such as AdaptiveAvgPool2d by AvgPool2d), or use --device cpu"
+        "layer or the loss (docs/reference/task.md#gpus has substitutes), or use --device cpu"
     )

@@ -25,6 +25,10 @@ MAX_PAIR_BYTES = 4 * 2**20
 LOW_PRECISION_TOLERANCE = 0.05
 """For 16-bit weights or outputs, and for a GPU, whose convolutions round to 10 bits."""
 ROUNDING_SCALE = 1e-5
+DEVICE_ROUNDING_SCALE = 2.0**-11
+DEVICE_PARAMETER_TOLERANCE = 0.15
+"""These two apply on a GPU, where cuDNN rounds to TF32 for some batch sizes only. That moves values across
+the thresholds of ReLU and max pooling, which changes the gradient of ResNet-18's first layer by 6%."""
 ROUNDING_FACTOR = 4
 """A difference must be this multiple of the one that a perturbation by `ROUNDING_SCALE` causes."""
 REPETITION_SCALE = 1e-3
@@ -146,19 +150,22 @@ class _Comparison:
     def _find_difference(
         self, weights: memoryview, row_gradients: torch.Tensor, measures_rounding: bool = False
     ) -> TaskError | None:
+        is_on_cpu = self._probe.model.device.type == "cpu"
         whole = nearby = self._run_rows(weights, row_gradients, self._rows)
         if measures_rounding:
-            nearby_weights = self._probe.perturb_weights(weights, ROUNDING_SCALE, 0, False)
+            scale = ROUNDING_SCALE if is_on_cpu else DEVICE_ROUNDING_SCALE
+            nearby_weights = self._probe.perturb_weights(weights, scale, 0, False)
             nearby = self._run_rows(nearby_weights, row_gradients, self._rows)
         parts = [self._run_rows(weights, row_gradients, rows) for rows in self._parts]
         difference = torch.cat([part.outputs for part in parts]) - whole.outputs
         limit = self._get_tolerance() * whole.outputs.norm()
         if difference.norm() > limit + ROUNDING_FACTOR * (nearby.outputs - whole.outputs).norm():
             return build_mixing_error()
+        tolerance = PARAMETER_TOLERANCE if is_on_cpu else DEVICE_PARAMETER_TOLERANCE
         gradients = torch.stack([values.gradient for values in (whole, nearby, *parts)])
         model_limit = MODEL_TOLERANCE * gradients[2:].norm(dim=1).sum()
         for values in gradients.split(self._sizes, dim=1) if self._sizes else ():
-            limit = PARAMETER_TOLERANCE * values[2:].norm(dim=1).sum() + model_limit
+            limit = tolerance * values[2:].norm(dim=1).sum() + model_limit
             if (values[2:].sum(0) - values[0]).norm() > limit + ROUNDING_FACTOR * values[:2].diff(
                 dim=0
             ).norm():

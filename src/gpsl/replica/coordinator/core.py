@@ -94,6 +94,8 @@ class Coordinator:
         self._client_hours = ClientHours()
         self._policies = PolicyRecorder()
         self._run_queue = RunQueue(self.leadership, self.task, environment.get_time)
+        self._failed_evaluation: tuple[bytes, int | None] | None = None
+        """The run and its last evaluated step, when the device last failed in an evaluation."""
         self._last_device_error: tuple[bytes, int] | None = None
         """The run id and the committed step count at the trainer's last device error."""
         self._trainer_exits = TrainerExits()
@@ -130,6 +132,8 @@ class Coordinator:
             self._report_health()
         elif isinstance(reply, trainer.TrainerFailed):
             self._handle_trainer_failure(reply)
+        elif isinstance(reply, trainer.EvaluationFailed) and reply.is_device_error:
+            self._handle_evaluation_device_error(reply)
         elif isinstance(reply, trainer.PackageUnreadable):
             self.task.handle_unreadable_package(reply)
         elif isinstance(reply, trainer.TrainingPassEnded):
@@ -348,6 +352,16 @@ class Coordinator:
         logger.error("%s; rebuilding it from the log", detail)
         self.leadership.end_run_leadership()
         self._environment.rebuild_chain(run.run_id, run.first_log_index, self.state.applied_index)
+
+    def _handle_evaluation_device_error(self, failure: trainer.EvaluationFailed) -> None:
+        """The error becomes the evaluation's result only if it recurs in a new trainer process."""
+        if self.health.has_device_error or (run := self.state.run) is None:
+            return
+        pending_evaluation = run.run_id, run.evaluation.step if run.evaluation else None
+        if self._failed_evaluation == pending_evaluation:
+            self.leadership.call_run_leader(lambda leader: handle_trainer_reply(leader, failure))
+        self._failed_evaluation = pending_evaluation
+        self.health.handle_device_error(failure.detail)
 
     def _handle_trainer_failure(self, failure: trainer.TrainerFailed) -> None:
         """A device error pauses the run only if it recurs at the same step in a new trainer process."""

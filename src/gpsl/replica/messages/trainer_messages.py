@@ -286,6 +286,7 @@ class EvaluationFinished(Message):
 class EvaluationFailed(Message):
     evaluation_id: int
     detail: str
+    is_device_error: bool = False
 
 
 EvaluationRequest = BeginEvaluation | EvaluateRows | FinishEvaluation

@@ -15,6 +15,7 @@ import torch
 
 from gpsl.errors import DivergenceError, TaskError
 from gpsl.heap import release_freed_memory
+from gpsl.model.device_errors import is_device_usable
 from gpsl.model.gradients import split_gradients
 from gpsl.model.loading import describe_exception
 from gpsl.protocol.fixed_point import GradientRangeError, add_partial_sums, decode_mean_gradient
@@ -119,7 +120,10 @@ class Trainer:
                     if hasattr(self, "_evaluator"):  # This process may have replaced the one that evaluated.
                         self._evaluator.discard_rows()
                 case _:
-                    self._send(self._evaluator.handle_request(request, self._parts.read_state))
+                    reply = self._evaluator.handle_request(request, self._parts.read_state)
+                    if isinstance(reply, messages.EvaluationFailed):
+                        reply.is_device_error = not is_device_usable(self._device)
+                    self._send(reply)
         except BlobError as error:
             assert self._training_pass is not None
             self._send(messages.StateUnreadable(self._training_pass, str(error), error.digest))
@@ -141,7 +145,7 @@ class Trainer:
             self._handle_step_error(error)
 
     def _handle_step_error(self, error: BaseException) -> None:
-        if self._pending and self._is_device_usable():
+        if self._pending and is_device_usable(self._device):
             self._step_error = error
             self._jobs.clear()
         else:
@@ -153,7 +157,7 @@ class Trainer:
         self._pending.clear()
 
     def _fail_training_pass(self, error: BaseException) -> None:
-        is_device_error = not self._is_device_usable()
+        is_device_error = not is_device_usable(self._device)
         abandons_run = isinstance(error, DivergenceError) and self._engine.client_updater.is_provisional
         self._send(
             messages.TrainerFailed(
@@ -161,14 +165,6 @@ class Trainer:
             )
         )
         self._begin_training_pass(None)
-
-    def _is_device_usable(self) -> bool:
-        """The exception's type does not tell: cuBLAS reports a sticky CUDA error as a `RuntimeError`."""
-        try:
-            torch.get_device_module(self._device).synchronize()
-        except RuntimeError:
-            return False
-        return True
 
     def _prepare(self, request: messages.Prepare) -> None:
         self._run_id, self._settings, self.is_task_checked = request.run_id, request.settings, False
