@@ -4,7 +4,7 @@ BUILD_INPUTS := pyproject.toml $(wildcard src/gpsl/*/*.c src/gpsl/replica/traine
 # One test worker for every three cores, and at least three: an end-to-end test starts about ten processes, which mostly wait.
 WORKERS ?= $(shell $(PYTHON) -c "import os; print(max(3, min(12, len(os.sched_getaffinity(0)) // 3)))")
 
-.PHONY: install install-xray demo bytecode test test-slow test-all test-xray test-known-issues test-wheel lint
+.PHONY: install install-xray demo bytecode test test-slow test-all test-xray test-known-issues test-wheel test-lowest-versions lint
 
 install: .venv/installed
 
@@ -47,6 +47,9 @@ test-xray: install-xray
 # The development environment has every extra and the source tree, so it hides what a plain installation lacks.
 test-wheel:
 	PYTHON=$(PYTHON) .ci/check-wheel
+
+test-lowest-versions: install
+	.ci/check-lowest-versions
 
 lint: install
 	$(BIN)/ruff check .
