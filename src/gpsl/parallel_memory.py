@@ -33,6 +33,7 @@ def map_in_parallel(function: Callable[[T], R], items: Sequence[T]) -> list[R]:
     try:
         process_items()
     finally:
+        jobs = [job for job in jobs if not job.cancel()]  # The threads may be busy, or lost in a fork.
         wait(jobs)
     for job in jobs:
         job.result()

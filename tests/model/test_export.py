@@ -7,7 +7,7 @@ import safetensors.torch
 import torch
 
 from gpsl.errors import TaskError
-from gpsl.model.export import export_weights
+from gpsl.model.export import _encode_safetensors, export_weights
 from gpsl.model.loading import load_task
 from gpsl.model.task import prefix_state_dicts
 from gpsl.replica.trainer.state.exporting_task import load_exporting_task
@@ -86,3 +86,14 @@ def test_renamed_export_is_refused_only_if_its_values_are_converted(tmp_path, sc
     run, _ = train_and_export({"scale": scale}, "RenamingTask", tmp_path / "weights")
     with pytest.raises(TaskError, match="converted") if scale != 1 else contextlib.nullcontext():
         SplitModel(load_task(run.settings), 1, CPU).load_initial_weights((tmp_path / "weights").read_bytes())
+
+
+def test_file_equals_that_of_the_safetensors_library():
+    weight = torch.randn(3, 4)
+    tensors = {"tied": weight, "weight": weight, "transposed": weight.t(), "column": weight[:1, 1]}
+    tensors |= {"scalar": torch.tensor(3), "empty": torch.zeros(0, 2), "sparse": weight.to_sparse()}
+    dtypes = torch.bfloat16, torch.float64, torch.bool, torch.int8, torch.float8_e4m3fn
+    tensors |= {f"é {dtype}": weight.to(dtype) for dtype in dtypes}
+    copies = {key: x.to_dense().clone(memory_format=torch.contiguous_format) for key, x in tensors.items()}
+    expected = safetensors.torch.save(copies, {"step": "1"})
+    assert b"".join(_encode_safetensors(tensors, {"step": "1"})) == expected

@@ -28,6 +28,7 @@ if TYPE_CHECKING:
     from gpsl.ledger.run_state import Checkpoint
     from gpsl.ledger.state import PastRun
     from gpsl.model.state.codec import EncodedState
+    from gpsl.transport.shared_buffer import StateWithParts
 
 
 def run_export(
@@ -78,7 +79,7 @@ def run_export(
 def _write_weights(
     run: "PastRun",
     checkpoint: "Checkpoint",
-    state: "EncodedState",
+    state: "StateWithParts",
     target: Path,
     is_prefixed: bool,
     allows_changed_task: bool,
@@ -87,10 +88,11 @@ def _write_weights(
 
     from gpsl.model.export import export_weights
     from gpsl.model.loading import import_task_class
+    from gpsl.model.state.codec import remove_optimizer_state
     from gpsl.replica.trainer.state.exporting_task import load_exporting_task
 
     torch.set_num_threads(1)  # More threads are far slower on busy cores.
-    task = None
+    task, state = None, state._replace(index_blob=remove_optimizer_state(state.index_blob))
     try:
         if not is_prefixed:
             import_task_class(run.settings.training.task)
@@ -131,7 +133,7 @@ def _check_task_data(task_name: str, state: "EncodedState", step: int) -> None:
 
 async def fetch_state(
     operator: "Operator", run_prefix: str, step: int | None
-) -> "tuple[PastRun, Checkpoint, EncodedState]":
+) -> "tuple[PastRun, Checkpoint, StateWithParts]":
     from gpsl.deployment.operator import RequestFailedError
     from gpsl.protocol import operator_messages as api
 

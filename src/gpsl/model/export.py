@@ -58,14 +58,8 @@ def export_weights(
         tensors = _combine_halves(decode_state(state), task)
         if task and _has_converted_values(task, tensors, state):
             metadata[CONVERTER_KEY] = get_converter_name(task)
-        content = safetensors.torch.save(
-            {
-                key: tensor.to_dense().clone(memory_format=torch.contiguous_format)
-                for key, tensor in tensors.items()
-            },
-            metadata={key: json.dumps(value) for key, value in metadata.items()},
-        )
-    write_file_atomically(path, _sort_metadata(content))
+        chunks = _encode_safetensors(tensors, {key: json.dumps(metadata[key]) for key in sorted(metadata)})
+    write_file_atomically(path, *chunks)
 
 
 def get_converter_name(task: Task) -> str:
@@ -96,13 +90,27 @@ def _hash_values(tensor: torch.Tensor) -> bytes:
     return hashlib.sha256(encode_tensor(tensor.to_dense())).digest()
 
 
-def _sort_metadata(content: bytes) -> bytes:
-    """safetensors writes the metadata in a random order, so equal weights would give different files."""
-    header, header_size = read_header(content)
-    header["__metadata__"] = dict(sorted(header["__metadata__"].items()))
-    encoded_header = json.dumps(header, ensure_ascii=False, separators=(",", ":")).encode().ljust(header_size)
-    assert len(encoded_header) == header_size
-    return b"".join([content[:8], encoded_header, memoryview(content)[8 + header_size :]])
+def _encode_safetensors(
+    tensors: dict[str, torch.Tensor], metadata: dict[str, str]
+) -> list[bytes | memoryview]:
+    """Return the file's chunks, which share the tensors' memory.
+
+    The library supplies only the order and the type names. It would copy every tensor twice, and write the
+    metadata in a random order, so that equal weights would give different files.
+    """
+    empty_tensors = {key: torch.empty(0, dtype=tensor.dtype) for key, tensor in tensors.items()}
+    entries, chunks, offset = read_header(safetensors.torch.save(empty_tensors))[0], [], 0
+    for key, entry in entries.items():
+        tensor = tensors[key].detach().to_dense().resolve_conj().resolve_neg()
+        chunks.append(
+            content := encode_tensor(tensor.contiguous().as_strided([tensor.numel()], [1]).view(torch.uint8))
+        )
+        entry.update(shape=list(tensor.shape), data_offsets=[offset, offset := offset + len(content)])
+    header = json.dumps(
+        {"__metadata__": metadata} | entries, ensure_ascii=False, separators=(",", ":")
+    ).encode()
+    header += b" " * (-len(header) % 8)
+    return [len(header).to_bytes(8, "little"), header, *chunks]
 
 
 def _combine_halves(trees: dict[str, Any], task: Task | None) -> dict[str, torch.Tensor]:

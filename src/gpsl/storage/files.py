@@ -160,22 +160,22 @@ def read_around_bad_sectors(file_system: FileSystem, path: str) -> FileContent:
     return FileContent(bytes(data), unreadable_ranges, read_error)
 
 
-def replace_file(file_system: FileSystem, path: str, data: Buffer) -> None:
+def replace_file(file_system: FileSystem, path: str, *chunks: Buffer) -> None:
     """Durably replace a file. A crash leaves the old or the new content."""
     directory, separator, name = path.rpartition("/")
     temporary_path = f"{directory}{separator}.{name}.tmp"
     file_system.delete(temporary_path)
-    file_system.write(temporary_path, 0, [data])
+    file_system.write(temporary_path, 0, chunks)
     file_system.sync(temporary_path)
     file_system.rename(temporary_path, path)
     file_system.sync(directory)
 
 
-def write_file_atomically(path: Path, data: Buffer) -> None:
+def write_file_atomically(path: Path, *chunks: Buffer) -> None:
     """Durably replace `path`, without adding a permission. Concurrent writers are not supported."""
     file_system = LocalFileSystem(path.parent, _choose_replacement_mode(path))
     try:
-        replace_file(file_system, path.name, data)
+        replace_file(file_system, path.name, *chunks)
     except BaseException:
         with suppress(OSError):
             file_system.delete(f".{path.name}.tmp")

@@ -149,6 +149,13 @@ def test_training_from_parts_equals_undisturbed_training():
     runs[0].train_windows()
     runs[1].train_windows(before_window=fail_over)
     assert encode_tree(decode_state(runs[0].state)) == encode_tree(decode_state(runs[1].state))
+    trees, evaluated = (
+        decode_state(runs[0].state),
+        decode_state(PartStore(runs[0].read_blob).read_state(DIGEST)),
+    )
+    assert all(trees[name]["optimizer"]["state"] for name in ("client", "server"))
+    trees["client"]["optimizer"]["state"] = trees["server"]["optimizer"]["state"] = {}
+    assert encode_tree(evaluated) == encode_tree(trees)
     assert runs[0].early_parts and {digest for digest, _ in runs[0].early_parts} <= runs[0].state.parts.keys()
 
 

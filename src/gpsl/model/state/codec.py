@@ -131,6 +131,18 @@ def decode_state(state: EncodedState) -> dict[str, Any]:
     return {name: _unflatten_tree(tree) for name, tree in trees.items()}
 
 
+def remove_optimizer_state(index: bytes | memoryview) -> bytes | memoryview:
+    """Return a state's index without the optimizers' moments, which validation and export do not read."""
+    if not any(list_locations(index).values()):
+        return index
+    version, trees = msgspec.msgpack.decode(index)
+    for name in trees.keys() & {"client", "server"}:
+        for pair in dict(trees[name][1]).get("optimizer", ["dict", []])[1]:
+            if pair[0] == "state":
+                pair[1] = ["dict", []]
+    return msgspec.msgpack.encode([version, trees])
+
+
 def list_locations(index: bytes | memoryview) -> dict[str, list[Location]]:
     """Return the slices of each tree in order."""
     version, trees = _split_trees(index)

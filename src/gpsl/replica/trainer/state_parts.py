@@ -20,7 +20,7 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple, TypeVar
 
-from gpsl.model.state.codec import FlatTree, Location, Snapshot, list_locations
+from gpsl.model.state.codec import FlatTree, Location, Snapshot, list_locations, remove_optimizer_state
 from gpsl.parallel_memory import THREAD_COUNT, copy_bytes, have_equal_bytes, map_in_parallel
 from gpsl.storage.blobs import BlobError
 from gpsl.transport.buffer_pool import BufferPool, PooledBuffer
@@ -91,13 +91,13 @@ class PartStore:
         self._last_slices, self._finished_parts, self._preloaded_parts = {}, set(), {}
 
     def read_state(self, digest: bytes) -> StateWithParts:
-        """Return a committed state. Only the parts that are not in memory come from the disk."""
-        index = self._read_blob(digest)
+        """Return a state for an evaluation. Only the parts that are not in memory come from the disk."""
+        index = remove_optimizer_state(self._read_blob(digest))
         parts = self._read_parts(list_locations(index))
         return StateWithParts(index, {key: part.buffer.content for key, part in parts.items()})
 
     def load_state(self, digest: bytes) -> StateWithParts:
-        """Like `read_state`, and the next snapshot follows that state."""
+        """Return a whole state, which the next snapshot follows."""
         index = self._read_blob(digest)
         parts = self._read_parts(trees := list_locations(index))
         self._last_slices = {
