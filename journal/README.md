@@ -45,6 +45,7 @@ figures can be out of date. The [manual](../docs/README.md) describes the presen
 - [The order of client-side updates and server-side steps](decisions/client-update-order.md)
 - [Integrating the Task's optimizer over a window](decisions/integrated-update.md). **Partly superseded** (some constants) by [high-adam-rate](decisions/high-adam-rate.md).
 - [The default update ruined a model with a high rate](decisions/high-adam-rate.md)
+- [The trial abandoned the reference for some seeds](bugs/trial-abandons-the-reference.md)
 - [Less damping where gradients agree: rejected](decisions/gated-damping.md)
 - [Abandoned runs](decisions/abandoned-runs.md)
 

@@ -11,7 +11,12 @@ from torch.nn.functional import binary_cross_entropy_with_logits, cross_entropy,
 from torch.nn.utils import parameters_to_vector
 
 from gpsl.replica.trainer.stale_update.convergence_meter import ConvergenceMeter
-from gpsl.replica.trainer.stale_update.integrated_update import DEFAULT_SETTINGS, IntegratedUpdate, WindowStep
+from gpsl.replica.trainer.stale_update.integrated_update import (
+    DEFAULT_SETTINGS,
+    TRIAL_SETTINGS,
+    IntegratedUpdate,
+    WindowStep,
+)
 from gpsl.replica.trainer.stale_update.loss_curvature import measure_loss_curvature
 
 OPTIMIZERS = {
@@ -104,6 +109,14 @@ def test_meter_distinguishes_converged_layers_from_lagging_ones():
     converged, lagging = (fit_regression(settings, target_drift=drift)[1][-10:] for drift in (0, 0.01))
     assert max(value.drift for value in converged) < 0.3 < min(value.drift for value in lagging)
     assert 3 * max(value.residual for value in converged) < min(value.residual for value in lagging)
+
+
+def test_trial_has_the_update_for_which_its_limits_were_measured():
+    """If these values change, measure `trial.LIMITS` again with `experiments/trial_verdict`."""
+    measured = fit_regression(TRIAL_SETTINGS, window_count=12)[1]
+    assert [value.residual for value in measured] == pytest.approx([5.88e-4, 2.83e-3, 6.00e-3, 5.53e-3], 0.01)
+    assert [value.drift for value in measured] == pytest.approx([0, 0.0811, 0.196, 0.383], 0.01)
+    assert [value.movement for value in measured] == pytest.approx([0.0641, 0.167, 0.276, 0.256], 0.01)
 
 
 def test_damping_adapts_to_an_underestimated_curvature():

@@ -83,7 +83,6 @@ class GradientCovariance:
         """
         if (variance := compute_mean_square(difference)) < MIN_VARIANCE:
             return
-        min_weight = max(min_weight, 1 / (self.rows.window_count + 1))
         self.mean_variance += (variance - self.mean_variance) * max(1 - FACTOR_DECAY, min_weight)
         squares = self.rotate_into_basis(deviation).square()
         self.variances = self.variances.lerp(squares, max(1 - VARIANCE_DECAY, min_weight))

@@ -51,10 +51,18 @@ class UpdateSettings(NamedTuple):
     """The share of a steady drift that is not damped."""
     rate_gain: float = 1.0
     """Multiplies the Task's rate. Only a trial raises it, because its verdict checks the result."""
+    updates_basis_first: bool = False
+    """Whether a window's step uses a basis that includes the window's own noise.
+
+    That costs accuracy under weight decay, so only a trial sets it. The verdict's limits hold for this order:
+    see journal/bugs/trial-abandons-the-reference.md.
+    """
 
 
 DEFAULT_SETTINGS = UpdateSettings()
-TRIAL_SETTINGS = UpdateSettings(0.25, 0.25, 0.25, max_movement=1.0, inertia=0.0, rate_gain=8.0)
+TRIAL_SETTINGS = UpdateSettings(
+    0.25, 0.25, 0.25, max_movement=1.0, inertia=0.0, rate_gain=8.0, updates_basis_first=True
+)
 """These settings converge in few rounds where they are stable, which only the trial's verdict shows."""
 
 
@@ -198,7 +206,10 @@ class IntegratedUpdate:
             preconditioner = 1 / (1 / preconditioner + round_rate * group["weight_decay"])
         root, covariance = preconditioner.sqrt(), state.covariance
         deviation = (gradient - state.gradient_mean) * math.sqrt(step_count)
-        covariance.update_variances(root * noise, root * deviation, window.min_weight)
+        min_weight = max(window.min_weight, 1 / (covariance.rows.window_count + 1))
+        if window.settings.updates_basis_first:
+            covariance.update_basis(root * noise, step_count)
+        covariance.update_variances(root * noise, root * deviation, min_weight)
 
         direction = root * _update_momentum(state, group, gradient, window)
         decay_rate = float(group["weight_decay"]) if is_decoupled else 0.0
@@ -234,8 +245,8 @@ class IntegratedUpdate:
             score = covariance.rotate_from_basis(whitening * rotated)
             previous_score = covariance.rotate_from_basis(whitening * (rotated - difference))
             report = BlockReport(score, previous_score, min(1.0, movement))
-        # Last, because a basis fitted to the step's own noise costs accuracy under weight decay.
-        covariance.update_basis(root * noise, step_count)
+        if not window.settings.updates_basis_first:
+            covariance.update_basis(root * noise, step_count)
         return report
 
 
