@@ -37,6 +37,7 @@ CUTS = {
     "bottleneck": Cut((80, 28, 28), [*LAYER1_SHAPES, (80, 64, 2, 2)], -math.inf, 0.57, 0.84),
     "layer1": Cut((64, 56, 56), LAYER1_SHAPES, -0.65, 0.7, 0.96),
     "layer2": Cut((128, 28, 28), LAYER1_SHAPES + LAYER2_SHAPES, -0.18, 0.75, 0.91),
+    "vit": Cut((256, 32, 32), LAYER1_SHAPES, -math.inf, 0.57, 0.84),
 }
 
 
@@ -82,14 +83,14 @@ class ServerModel(nn.Module):
     def __init__(self, cut):
         super().__init__()
         value_count = MODEL_PARAMETER_COUNT - sum(map(math.prod, cut.parameter_shapes))
-        self.cut = cut
+        self.cut, self.change_stride = cut, 1024
         self.classifier = nn.Linear(cut.row_shape[0], CLASS_COUNT)
         self.unused_weight = nn.Parameter(torch.randn(value_count))
         self.register_buffer("moments", torch.randn(2 * value_count))
 
     def forward(self, activations):
         for state in (self.unused_weight.data, self.moments):
-            state[::1024] += 1  # Every page of a real state changes in every step.
+            state[:: self.change_stride] += 1  # Every page of a real state changes in every step.
         return self.classifier(PoolCorner.apply(activations, self.cut))
 
 

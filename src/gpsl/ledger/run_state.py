@@ -199,6 +199,12 @@ class RunState(msgspec.Struct):
         return is_last_epoch and self.schedule is not None and self.schedule.awaits_verdict
 
     @property
+    def has_grouped_commits(self) -> bool:
+        return self.initialization is not None and self.initialization.has_grouped_commits(
+            self.settings.training
+        )
+
+    @property
     def is_paused(self) -> bool:
         return self.pause_step is not None and self.step_count >= self.pause_step
 

@@ -22,8 +22,7 @@ from gpsl.errors import GpslError
 from gpsl.planning.timing import Costs, LinearCost, SharedMachine, estimate_timing
 from gpsl.processes import count_usable_cores, run_event_loop
 from gpsl.protocol import operator_messages as api
-from gpsl.replica.coordinator.prefetch.store import MAX_OPEN_WINDOWS
-from gpsl.schedule.memory import estimate_participant_count
+from gpsl.schedule.memory import MAX_OPEN_WINDOWS, estimate_participant_count
 from gpsl.schedule.windows import WindowPlan
 from gpsl.simulation.cluster import LaunchOptions, LocalCluster
 from gpsl.simulation.directory import SimulationDirectory

@@ -188,6 +188,7 @@ def build_plan(request: PlanRequest) -> Plan:
     frozen_recipe, prefetch_bound_s = _build_frozen_recipe(workload, engine, measurement)
     bounds_s = timing.busy_s | {WAITING: timings[WAITING, False].train_s}
     clients = list_client_loads(workload, request.client_names, timing)
+    frozen_sizes = replace(sizes, client_gradient_bytes=0)
     return Plan(
         schedule=schedule,
         train_s=timing.train_s,
@@ -208,12 +209,13 @@ def build_plan(request: PlanRequest) -> Plan:
         lower_bounds_s=dict(sorted(bounds_s.items(), key=lambda item: -item[1])),
         link_upgrades=list_link_upgrades(workload, windows, costs, clients),
         in_flight_bytes=max(
-            estimate_in_flight_bytes(
-                step_count,
-                delay_windows + 1,
-                training.batch_size,
-                sample_counts,
-                sizes if has_backward_phase else replace(sizes, client_gradient_bytes=0),
+            estimate_in_flight_bytes(step_count, delay_windows + 1, training.batch_size, sample_counts, sizes)
+            if has_backward_phase
+            else min(  # Uploaded rows fill the memory that the open windows leave.
+                training.max_in_flight_bytes,
+                estimate_in_flight_bytes(
+                    step_count, delay_windows + 1, training.batch_size, sample_counts, frozen_sizes
+                ),
             )
             for step_count, delay_windows, has_backward_phase in {plan[:3] for plan in windows + best_windows}
         ),

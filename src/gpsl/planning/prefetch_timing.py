@@ -16,7 +16,8 @@ from gpsl.planning.client_timing import Floats
 from gpsl.planning.outages import Removal, count_dropped_samples
 from gpsl.planning.timing import Costs, SharedMachine, Timing, estimate_timing
 from gpsl.replica.coordinator.epoch.recorder import MAX_EPOCHS_AHEAD
-from gpsl.replica.coordinator.prefetch.store import MAX_OPEN_WINDOWS
+from gpsl.schedule.commit_timing import COMMIT_INTERVAL_FACTOR, GROUPS_PER_STORE
+from gpsl.schedule.memory import MAX_OPEN_WINDOWS, count_held_states
 from gpsl.schedule.windows import WindowPlan
 from gpsl.simulation.population import build_population
 from gpsl.simulation.stalls import LinkProfile, build_link_profiles
@@ -45,7 +46,8 @@ def estimate_run(
     off_periods = tuple(replace(table, start_s=table.start_s - startup_s) for table in workload.off_periods)
     workload = replace(workload, off_periods=off_periods)
     if stop == 0:
-        timing = _Prefetch(workload, windows, costs, machine).run_slices(
+        has_grouped_commits = not workload.training.has_explicit_windows
+        timing = _Prefetch(workload, windows, costs, machine, has_grouped_commits).run_slices(
             0.0, _estimate_inventory_s(workload, 0.0) if workload.off_periods else 0.0
         )
     else:
@@ -88,7 +90,12 @@ class _OnlineClock:
 
 class _Prefetch:
     def __init__(
-        self, workload: Workload, windows: Sequence[WindowPlan], costs: Costs, machine: SharedMachine | None
+        self,
+        workload: Workload,
+        windows: Sequence[WindowPlan],
+        costs: Costs,
+        machine: SharedMachine | None,
+        has_grouped_commits: bool = False,
     ) -> None:
         training, self._workload = workload.training, workload
         self._population = build_population(workload.population, training.seed)
@@ -96,8 +103,9 @@ class _Prefetch:
         self._row_count = row_count = sum(window.step_count for window in windows) * training.batch_size
         window_rows = max(window.step_count for window in windows) * training.batch_size
         open_count = min(MAX_OPEN_WINDOWS, 1 + max(window.delay_windows for window in windows))
-        open_bytes = MAX_OPEN_WINDOWS * (window_rows * costs.stored_row_bytes + costs.state_bytes)
-        memory_bytes = max(0, training.max_in_flight_bytes - open_bytes - costs.state_bytes)
+        open_bytes = MAX_OPEN_WINDOWS * window_rows * costs.stored_row_bytes
+        open_bytes += count_held_states(has_grouped_commits) * costs.state_bytes
+        memory_bytes = max(0, training.max_in_flight_bytes - open_bytes)
         capacity_rows = max(training.max_prefetch_bytes, memory_bytes) / max(1, costs.stored_row_bytes)
         epochs_ahead = MAX_EPOCHS_AHEAD if training.max_prefetch_bytes else 1
         capacity_rows = min(capacity_rows, epochs_ahead * workload.population.pool_size)
@@ -113,15 +121,22 @@ class _Prefetch:
         computation_s = client_rows * costs.client_forward_s
         self._client_s = np.maximum(np.maximum(uplink_s, computation_s), MIN_WORK_S * client_rows)
 
-        follower_count, state_bytes = workload.cluster.replicas - 1, len(windows) * costs.state_bytes
+        follower_count = workload.cluster.replicas - 1
         copied_bytes = (
             bool(training.max_prefetch_bytes and follower_count) * row_count * costs.stored_row_bytes
         )
         s_per_byte = 0.0 if machine else costs.leader_s_per_byte
         steps_s = row_count / training.batch_size * costs.step_s
+        commit_count: float = len(windows)
+        if has_grouped_commits:
+            majority_s_per_byte = max(costs.disk_s_per_byte, follower_count // 2 * s_per_byte)
+            interval_s = COMMIT_INTERVAL_FACTOR * (costs.commit_s + costs.state_bytes * majority_s_per_byte)
+            min_count = GROUPS_PER_STORE * row_count / self._lead_rows
+            commit_count = min(commit_count, max(min_count, steps_s / max(interval_s, MIN_WORK_S)))
+        state_bytes = commit_count * costs.state_bytes
         stages_s = {
-            "the trainer": steps_s + len(windows) * (costs.window_s + costs.snapshot_s),
-            "the replicas' disks": len(windows) * costs.commit_s + state_bytes * costs.disk_s_per_byte,
+            "the trainer": steps_s + commit_count * (costs.window_s + costs.snapshot_s),
+            "the replicas' disks": commit_count * costs.commit_s + state_bytes * costs.disk_s_per_byte,
             "the leader's uplink": (follower_count * state_bytes + copied_bytes) * s_per_byte,
         }
         self._training_s = max(*stages_s.values(), sum(stages_s.values()) / open_count)

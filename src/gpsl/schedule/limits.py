@@ -14,13 +14,15 @@ from gpsl.schedule.automatic.controller import MODIFIED_OPTIMIZER_REASON, Automa
 from gpsl.schedule.automatic.limits import choose_automatic_limits
 from gpsl.schedule.automatic.trial_controller import TrialController
 from gpsl.schedule.controller import ScheduleController
-from gpsl.schedule.memory import TensorSizes, describe_memory_excess, find_largest
+from gpsl.schedule.memory import MAX_OPEN_WINDOWS, TensorSizes, describe_memory_excess, find_largest
 from gpsl.schedule.threads import choose_trainer_threads
 from gpsl.settings import PipelineSettings, TrainingSettings
 
 MAX_FROZEN_WINDOW_STEPS = 256
-MIN_FROZEN_DEPTH = 8
-"""Client layers without trainable parameters are never stale, so only memory limits their depth."""
+MAX_FROZEN_WINDOW_BYTES = 2**28
+MIN_FROZEN_EPOCH_WINDOWS = 8
+MAX_GROUPED_ROWS, MAX_GROUPED_DEPTH = 2**21, 1024
+"""The slots that are drawn ahead of the commits, and the planned windows that stand for them."""
 
 
 def choose_pipeline_settings(
@@ -64,9 +66,11 @@ def _choose_window_settings(
     ramp_steps = training.window_ramp_steps or 0
 
     if sizes.client_gradient_bytes == 0:
+        max_steps = min(MAX_FROZEN_WINDOW_STEPS, epoch_steps // MIN_FROZEN_EPOCH_WINDOWS)
+        if not training.has_explicit_windows:
+            return PipelineSettings(*_choose_grouped_windows(training, max_steps, sizes), ramp_steps)
         window_steps = training.window_steps or find_largest(
-            min(MAX_FROZEN_WINDOW_STEPS, epoch_steps // MIN_FROZEN_DEPTH),
-            lambda steps: is_within_limit(steps, training.pipeline_depth or MIN_FROZEN_DEPTH),
+            max_steps, lambda steps: is_within_limit(steps, depth)
         )
         return PipelineSettings(
             window_steps, training.pipeline_depth or find_prefetch_depth(window_steps), ramp_steps
@@ -90,6 +94,20 @@ def _choose_window_settings(
         client_training_steps=math.ceil(fraction * total_steps) if fraction else None,
         prefetch_depth=find_prefetch_depth(pipeline.window_steps) if fraction else 1,
     )
+
+
+def _choose_grouped_windows(
+    training: TrainingSettings, max_steps: int, sizes: TensorSizes
+) -> tuple[int, int]:
+    """Return the longest window and the depth of a run whose commits cover groups of windows.
+
+    The open windows take at most half of the memory that one state leaves. The rest holds uploaded rows.
+    """
+    free_bytes = training.max_in_flight_bytes - sizes.state_bytes - sizes.client_weight_bytes
+    window_bytes = min(MAX_FROZEN_WINDOW_BYTES, free_bytes // (2 * MAX_OPEN_WINDOWS))
+    window_steps = max(1, min(max_steps, window_bytes // max(1, training.batch_size * sizes.sample_bytes)))
+    depth = MAX_GROUPED_ROWS // (window_steps * training.batch_size)
+    return window_steps, max(MAX_OPEN_WINDOWS, min(depth, MAX_GROUPED_DEPTH))
 
 
 def _find_unsupported_reason(training: TrainingSettings, sizes: TensorSizes) -> str | None:

@@ -11,6 +11,8 @@ from gpsl.settings import TrainingSettings
 
 MAX_STATE_BYTES = 4 * 2**30
 MAX_GATEWAYS = 16
+MAX_OPEN_WINDOWS = 3
+"""The windows in the arena while clients upload ahead: one trains, one is ready and one is being filled."""
 MAPPED_BYTES_PER_PAGE_TABLE_BYTE = 512
 
 
@@ -47,6 +49,11 @@ class TensorSizes(msgspec.Struct, frozen=True):
 def add_page_tables(arena_bytes: int, gateway_count: int) -> int:
     """The trainer and each gateway come to map every page of the arena."""
     return arena_bytes + (gateway_count + 1) * arena_bytes // MAPPED_BYTES_PER_PAGE_TABLE_BYTE
+
+
+def count_held_states(has_grouped_commits: bool) -> int:
+    """Return how many states the leader reserves memory for while clients upload ahead."""
+    return 1 if has_grouped_commits else MAX_OPEN_WINDOWS + 1
 
 
 def estimate_in_flight_bytes(

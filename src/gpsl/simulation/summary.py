@@ -12,6 +12,8 @@ from gpsl.consensus.interface import Entry
 from gpsl.ledger import commands
 from gpsl.protocol.operator_messages import RunStatus
 from gpsl.sampling.draws import SLOT_DTYPE
+from gpsl.sampling.ranks import CHECKSUM_MODULUS
+from gpsl.settings import TrainingSettings
 
 SUMMARY_FORMAT_VERSION = 1
 _DEPARTURE_KEYS = ("client", "reason", "step", "dropped_samples", "may_return", "detail")
@@ -31,7 +33,7 @@ def summarize_ledger(
     borrowed_by_epoch: dict[int, int] = {}
     evaluation: dict[str, Any] | None = None
     replay: ScheduleReplay | None = None
-    epochs = abandoned_count = 0
+    training, has_grouped_commits, abandoned_count = TrainingSettings(), False, 0
     start_times: list[float] = []
     for entry in entries:
         if not entry.payload:
@@ -41,13 +43,13 @@ def summarize_ledger(
             replay.apply_command(record.command)
         match command := record.command:
             case commands.StartRun():
-                epochs, abandoned_count = command.settings.training.epochs, len(windows)
+                training, abandoned_count = command.settings.training, len(windows)
                 events, borrowed_by_epoch, evaluation = [], {}, None
                 start_times.append(record.time)
                 if command.predecessor:
                     events += _describe_departures(command.predecessor.membership[0])
             case commands.InitializeRun():
-                replay = ScheduleReplay(command)
+                replay, has_grouped_commits = ScheduleReplay(command), command.has_grouped_commits(training)
             case commands.RegisterClients():
                 names.update(dict.fromkeys(name for name, _ in command.certificates))
             case commands.CommitWindow():
@@ -101,16 +103,22 @@ def summarize_ledger(
         "schedules": [{"step": step, **msgspec.structs.asdict(new)} for step, new in replay.changes],
         "dropped_samples": run.dropped_samples,
         "epoch_losses": msgspec.to_builtins(run.epoch_losses),
-        "borrowed_samples": borrowed_by_epoch.get(epochs, 0) if run.epoch >= epochs else 0,
+        "borrowed_samples": borrowed_by_epoch.get(training.epochs, 0) if run.epoch >= training.epochs else 0,
         "borrowed_samples_by_epoch": [borrowed_by_epoch.get(epoch + 1, 0) for epoch in range(run.epoch)],
         "membership_events": [event | {"client": roster[event["client"]]} for event in events],
         "skipped_backward_windows": sorted(replay.skipped_backward_windows),
-        "batches_digest": hashlib.sha256(
-            b"".join(window.samples_digest for _, _, window in windows)
-        ).hexdigest(),
+        "batches_digest": _hash_batches([window for _, _, window in windows], has_grouped_commits),
         "final_loss": run.mean_loss,
         "validation": evaluation,
     }
+
+
+def _hash_batches(windows: Sequence[commands.CommitWindow], has_grouped_commits: bool) -> str:
+    """The ends of groups depend on timing, and the sum of their row checksums does not."""
+    parts = [window.samples_digest for window in windows]
+    if has_grouped_commits:
+        parts = [(sum(window.row_checksum or 0 for window in windows) % CHECKSUM_MODULUS).to_bytes(8)]
+    return hashlib.sha256(b"".join(parts)).hexdigest()
 
 
 def _describe_departures(command: commands.DepartClients) -> list[dict[str, Any]]:

@@ -12,12 +12,15 @@ from itertools import repeat
 from pathlib import Path
 
 from tests.simulations.cluster import simulation
+from tests.simulations.cluster.grouped_commits import run_with_grouped_commits
 from tests.simulations.cluster.prefetch import run_with_prefetch
 from tests.simulations.cluster.remedies import run_with_remedies
 from tests.simulations.consensus.__main__ import parse_seeds
 
 
-def run_seed(seed, has_prefetch, has_remedies, **options):
+def run_seed(seed, has_prefetch, has_remedies, has_grouped_commits, **options):
+    if has_grouped_commits:
+        return run_with_grouped_commits(seed, **options)
     if has_remedies:
         return run_with_remedies(seed, **options)
     return (run_with_prefetch if has_prefetch else simulation.run_seed)(seed, **options)
@@ -42,10 +45,12 @@ def main():
     parser.add_argument("--paced", action="store_true", help="send through the gateways' budgets")
     parser.add_argument("--slow-loads", action="store_true", help="add slow loads of datasets to the faults")
     parser.add_argument("--trials", action="store_true", help="start the runs with a trial")
-    parser.add_argument(
+    variant = parser.add_mutually_exclusive_group()
+    variant.add_argument(
         "--prefetch", action="store_true", help="freeze the client layers, and add store faults"
     )
-    parser.add_argument(
+    variant.add_argument("--grouped", action="store_true", help="like --prefetch, with grouped commits")
+    variant.add_argument(
         "--remedies", action="store_true", help="add hours, and let only an operator end waits"
     )
     parser.add_argument("--processes", type=int, default=os.cpu_count())
@@ -55,6 +60,7 @@ def main():
         "has_slow_loads": arguments.slow_loads,
         "has_trials": arguments.trials,
         "has_prefetch": arguments.prefetch,
+        "has_grouped_commits": arguments.grouped,
         "has_remedies": arguments.remedies,
     }
     if arguments.replay is not None:

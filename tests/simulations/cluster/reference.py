@@ -13,7 +13,7 @@ from gpsl.sampling import build_sample_order, draw_block, draw_head_slots
 from gpsl.sampling.draws import draw_return_offsets
 from gpsl.sampling.substitution import MAX_ROUNDS
 from gpsl.settings import WindowSchedule
-from tests.simulations.cluster import model
+from tests.simulations.cluster import model, trainer
 
 
 class Sample(NamedTuple):
@@ -270,7 +270,11 @@ class ReferenceModel:
         """Indexed by weights version."""
         self.awaits_verdict, self.verdict = False, None
         self._training = training
+        self._is_frozen = trainer.TENSOR_SIZES.client_gradient_bytes == 0
+        self.has_grouped_commits = self._is_frozen and not (training.window_steps or training.pipeline_depth)
         self._schedule = WindowSchedule(training.window_steps, training.pipeline_depth)
+        if self.has_grouped_commits:
+            self._schedule = WindowSchedule(1, 1, trains_client=False)
         self._plan = []
         """The schedule and the weights version of each window."""
         self._extend_plan()
@@ -287,6 +291,11 @@ class ReferenceModel:
         )
         if training.window_ramp_steps:
             step_count = min(step_count, 1 + self.step_count // training.window_ramp_steps)
+        if self.has_grouped_commits:  # This is only the upper bound.
+            step_count = remaining_count // training.batch_size
+        if self._is_frozen:
+            interval = training.checkpoint_interval_steps
+            step_count = min(step_count, (self.step_count // interval + 1) * interval - self.step_count)
         return min(step_count, training.max_steps - self.step_count) if training.max_steps else step_count
 
     def list_skipping_windows(self):

@@ -125,6 +125,7 @@ class RunChecker:
         match command:
             case commands.InitializeRun():
                 self.reference.awaits_verdict = command.pipeline.trial
+                self._max_window_steps = command.pipeline.window_steps
                 self._add_link(command, entry)
             case commands.PublishWeights():
                 self.has_published_weights = True
@@ -413,8 +414,15 @@ class RunChecker:
             expected += self.pending_epoch.take_samples(batch_size - remaining_count)
             self.pending_epoch.chunks |= self.epoch.chunks
         else:
+            step_count = self.reference.get_window_steps(remaining_count)
+            if self.reference.has_grouped_commits:
+                require(
+                    command.step_count <= step_count, f"window {command.window} exceeds {step_count} steps"
+                )
+                step_count = command.step_count
+                self._coverage["groups of several windows"] += step_count > self._max_window_steps
             expected = self.epoch.take_samples(
-                self.reference.get_window_steps(remaining_count) * batch_size,
+                step_count * batch_size,
                 sum(self._list_planned_row_counts()),
                 not self.reference.trains_client,
             )
@@ -447,8 +455,9 @@ class RunChecker:
         missing = [sample for sample in expected if sample not in self._replies.uploaded_samples]
         require(not missing, f"window {command.window} uses {missing}, which are withdrawn or not uploaded")
         _, clients, indices = np.array(expected).T
+        offsets = np.arange(len(expected)) + self.reference.step_count * self._training.batch_size
         require(
-            command.row_checksum == compute_row_checksum(np.arange(len(expected)), clients, indices),
+            command.row_checksum == compute_row_checksum(offsets, clients, indices),
             f"P6: window {command.window} used other stored rows than {expected}",
         )
         self._stored_samples.update(expected)

@@ -1,6 +1,7 @@
 """The trainer's side of `gpsl.replica.messages.trainer_messages`, for the hash model."""
 
 from collections import deque
+from random import Random
 
 import numpy as np
 from msgspec.structs import replace
@@ -125,6 +126,10 @@ class HashTrainer:
                     self._training_pass = None
                 except GpslError as error:
                     raise SafetyViolation(f"window {request.window}: {error}") from error
+            case messages.SaveState() if request.training_pass == self._training_pass:
+                state = model.encode_values(self._client_weight, self._server_weight)
+                parts = self._build_next_parts(state)
+                self._send(messages.StateSaved(request.training_pass, *build_blobs(state), parts))
             case messages.BeginEvaluation():
                 state = memoryview(self._read_state(request.state_digest))
                 self._evaluated_weight, self._rows, self._keys = model.decode_values(state)[1], {}, {}
@@ -158,6 +163,10 @@ class HashTrainer:
                 self._server_weight, step, activations[rows], labels[rows]
             )
             gradients += step_gradients
+        if request.is_grouped:
+            step_s = Random(self._server_weight).choice([0.0, 0.0, 0.2, 1.0])
+            self._send(messages.WindowTrained(request.training_pass, request.window, step_s=step_s))
+            return
         self._trained_windows.append((request, self._server_weight, len(starts)))
         if request.trains_client:
             buffer.activation_gradients.view("<f4")[:, 0] = gradients
@@ -192,16 +201,19 @@ class HashTrainer:
                     )
                     self._training_pass = None
                     return
-        previous_parts, self._previous_parts = self._previous_parts, build_parts(state)
-        parts = [
-            part._replace(content=None) if part in previous_parts else part for part in self._previous_parts
-        ]
+        parts = self._build_next_parts(state)
         self._send(messages.EarlyStateParts(request.training_pass, [part for part in parts if part.content]))
         self._send(
             messages.WindowFinished(
                 request.training_pass, window, 0.0, *build_blobs(state), schedule, 0.0, parts
             )
         )
+
+    def _build_next_parts(self, state):
+        previous_parts, self._previous_parts = self._previous_parts, build_parts(state)
+        return [
+            part._replace(content=None) if part in previous_parts else part for part in self._previous_parts
+        ]
 
     def _finish_evaluation(self, request):
         clients = [

@@ -96,7 +96,8 @@ class UploadDecoder:
                 segment.windows[offset],
             )
             indices = self._row_indices[rows]
-            checksum = replay_row_checksum(segment.row_clients[rows], indices)
+            first_offset = int(segment.commits["first_checksum_offset"][offset])
+            checksum = replay_row_checksum(segment.row_clients[rows], indices, first_offset)
             if schedule.trains_client[window]:
                 findings.add_violation("P1", f"window {window} has a backward phase, but used stored rows")
             elif _NO_INDEX not in indices and checksum != int(segment.commits["row_checksum"][offset]):

@@ -36,6 +36,7 @@ COMMIT_DTYPE = np.dtype(
         ("is_revisable", bool),  # It may have holes, and so several revisions in a client's records.
         ("is_stored", bool),  # Its rows came from the row store.
         ("row_checksum", np.uint64),
+        ("first_checksum_offset", np.int64),
     ]
 )
 

@@ -36,7 +36,8 @@ def _compute_sort_keys(kind: str, allocation: Allocation, seed: int, client: int
     return np.frombuffer(hashlib.shake_128(key.encode()).digest(8 * allocation.sample_count), "<u8")
 
 
-def replay_row_checksum(clients: Array, indices: Array) -> int:
+def replay_row_checksum(clients: Array, indices: Array, first_offset: int = 0) -> int:
     """Return the `CommitWindow.row_checksum` of a window with these samples."""
     values = mix_bits((clients.astype(np.uint64) << 32 | indices) + SPLIT_MIX_INCREMENT)
-    return int(mix_bits(values + np.arange(len(values), dtype=np.uint64) + SPLIT_MIX_INCREMENT).sum())
+    offsets = np.arange(first_offset, first_offset + len(values), dtype=np.uint64)
+    return int(mix_bits(values + offsets + SPLIT_MIX_INCREMENT).sum())

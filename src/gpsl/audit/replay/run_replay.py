@@ -251,6 +251,7 @@ class _RunReplay:
             is_revisable,
             window.row_checksum is not None,
             window.row_checksum or 0,
+            window.first_checksum_offset,
         )
         history.commits.append_items(np.array(commit, COMMIT_DTYPE))
         assert history.schedule

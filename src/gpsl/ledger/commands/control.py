@@ -10,7 +10,14 @@ from gpsl.ledger.commands.membership import (
     DepartClients,
 )
 from gpsl.ledger.layout import Layout
-from gpsl.settings import PipelineSettings, RunSettings, SettingValue, TaskPackage, WindowSchedule
+from gpsl.settings import (
+    PipelineSettings,
+    RunSettings,
+    SettingValue,
+    TaskPackage,
+    TrainingSettings,
+    WindowSchedule,
+)
 
 
 class AbandonedRun(msgspec.Struct, frozen=True):
@@ -79,6 +86,10 @@ class InitializeRun(BaseCommand, frozen=True, tag="InitializeRun"):
     state_digest: bytes
     schedule: WindowSchedule | None = None
     state_parts: tuple[bytes, ...] = ()
+
+    def has_grouped_commits(self, training: TrainingSettings) -> bool:
+        """Return whether measured costs decide the steps of each commit, on which no result then depends."""
+        return self.gradient_bytes == 0 and not training.has_explicit_windows
 
     def get_schedule(self) -> WindowSchedule:
         """Return the trainer's first schedule, or else that of `pipeline`."""

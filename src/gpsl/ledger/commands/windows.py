@@ -30,6 +30,8 @@ class CommitWindow(BaseCommand, frozen=True, tag="CommitWindow"):
     early stopping kept its best checkpoint from `keep_checkpoints`."""
     state_parts: tuple[bytes, ...] = ()
     """The distinct blobs that the blob `state_digest` refers to. The entry adds a reference to each."""
+    first_checksum_offset: int = 0
+    """The offset that `row_checksum` gives to the window's first row."""
 
 
 class RescaleGradients(BaseCommand, frozen=True, tag="RescaleGradients"):

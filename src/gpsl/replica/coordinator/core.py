@@ -390,6 +390,7 @@ class Coordinator:
             self._describe_problem(),
             self.state.applied_index,
             self.copier.get_released_version(),
+            election_priority=int(self.store.disk_bytes > 0),  # Another leader would wait for these rows.
         )
         self._environment.send_to_consensus(report)
 

@@ -9,6 +9,8 @@ import contextlib
 import enum
 from collections.abc import Iterable, Iterator
 
+from msgspec.structs import replace
+
 from gpsl.errors import OLD_RUN_HINT
 from gpsl.ledger import commands
 from gpsl.replica.coordinator.abandonment import plan_successor
@@ -34,6 +36,7 @@ from gpsl.replica.coordinator.prefetch.rechecks import Rechecks
 from gpsl.replica.coordinator.prefetch.store import RowStore, TransferEvent
 from gpsl.replica.coordinator.prefetch.validation_streams import ValidationReader
 from gpsl.replica.coordinator.proposer import Proposer
+from gpsl.replica.coordinator.step.grouped_pipeline import GroupedPipeline
 from gpsl.replica.coordinator.step.pipeline import Pipeline
 from gpsl.replica.coordinator.step.row_changes import RowChanges
 from gpsl.replica.coordinator.step.spans import Spans
@@ -43,6 +46,7 @@ from gpsl.replica.coordinator.step.window_state import (
 from gpsl.replica.messages import gateway_messages as local
 from gpsl.replica.messages import trainer_messages as trainer
 from gpsl.replica.messages.store_messages import PlaintextRead
+from gpsl.schedule.commit_timing import CommitTimer
 from gpsl.schedule.speed import SpeedMeter
 from gpsl.training_hours import TrainingHours
 
@@ -103,6 +107,7 @@ class RunLeader:
         """The holds that the end of the hours has interrupted. The operator may still accept them."""
         self._accepted_returns = run.accepts_returns
         self.speed_meter = SpeedMeter()
+        self._commit_timer = CommitTimer()
         self.changes = RowChanges(run, proposer, self, environment.get_time)
         self.membership = Membership(run, proposer, self.sessions, self.changes, environment.get_time())
         self.arbiter = SessionArbiter(
@@ -285,7 +290,7 @@ class RunLeader:
             ]
             client_sets[0] = self.pipeline.get_awaited_clients(indices) if indices else set()
         if self.pipeline and self.prefetcher.is_active and self.run.settings.training.max_prefetch_bytes:
-            client_sets[0] &= self.pipeline.get_awaited_clients(list(self.pipeline.windows)[:1])
+            client_sets[0] &= self.pipeline.get_awaited_clients(self.pipeline.list_unfinished_windows()[:1])
         if self.pipeline and (indices := self.changes.seals.list_repeated_windows(self.pipeline)):
             # Others may await a change of rows.
             client_sets = [self.pipeline.get_awaited_clients(indices), evaluation_clients]
@@ -299,6 +304,7 @@ class RunLeader:
 
     def process_changes(self) -> None:
         """Act on everything that has happened since the last call."""
+        self._propose_group()
         if self.pipeline:
             self.prefetcher.check_losses()
             self.pipeline.send_ready_requests()
@@ -323,14 +329,7 @@ class RunLeader:
                 cause = "training.early_stopping_metric" if self.run.early_stopping else "`gpsl evaluate`"
                 self.fail_run(f"{cause} needs a Task with load_validation_dataset")
             elif phase is LeaderPhase.READY:
-                self.pipeline = Pipeline(
-                    self._ids,
-                    self.committed_run,
-                    self.environment,
-                    self.sessions,
-                    self._spans,
-                    self._prepared,
-                )
+                self.pipeline = self._begin_attempt()
                 self.pipeline.send_ready_requests()
             elif self.run.needs_verdict_in_epoch:
                 reason = "the samples ran out before the trial's verdict"
@@ -350,6 +349,32 @@ class RunLeader:
             self._advance_evaluation()
         elif self.run.is_stopped:
             self._release_queue()
+
+    def propose_commit(
+        self, commit: commands.CommitWindow, state: trainer.WindowFinished | trainer.StateSaved, step_s: float
+    ) -> None:
+        commit = replace(commit, evaluated_step=self.evaluation.checkpoint.step if self.evaluation else 0)
+        self.proposer.propose(commit, [*state.state_parts, state.weights, state.state])
+        now = self.environment.get_time()
+        self.speed_meter.add_window(commit.window, commit.requested_at, now, commit.step_count, step_s)
+        if self.run.is_paused:  # The later windows opened before the operator set `pause_step`.
+            self.discard_speculation()
+
+    def _begin_attempt(self) -> Pipeline:
+        run = self.committed_run
+        arguments = self._ids, run, self.environment, self.sessions, self._spans, self._prepared
+        return (
+            GroupedPipeline(*arguments, self._commit_timer)
+            if run.has_grouped_commits
+            else Pipeline(*arguments)
+        )
+
+    def _propose_group(self) -> None:
+        if isinstance(pipeline := self.pipeline, GroupedPipeline) and (
+            group := pipeline.finish_group(self.run)
+        ):
+            self.propose_commit(*group, self._commit_timer.step_s or 0.0)
+            self.proposer.call_when_committed(pipeline.handle_group_commit)
 
     def _describe_model_mismatch(self) -> str:
         run = self.run

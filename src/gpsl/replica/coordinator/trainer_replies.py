@@ -1,10 +1,9 @@
 """Turns the trainer's replies into the leader's next requests and proposals, and ignores obsolete ones."""
 
-from msgspec.structs import replace
-
 from gpsl.ledger import commands
 from gpsl.replica.coordinator.abandonment import plan_successor
 from gpsl.replica.coordinator.run_leader import RunLeader
+from gpsl.replica.coordinator.step.grouped_pipeline import GroupedPipeline
 from gpsl.replica.messages import trainer_messages as trainer
 from gpsl.storage.blobs import BlobError
 
@@ -24,17 +23,12 @@ def handle_trainer_reply(leader: RunLeader, reply: trainer.TrainerReply) -> None
                 leader.proposer.propose(plan_successor(leader.run, reply.schedule.reason))
                 return
             commit = pipeline.finish_window(reply, leader.run.list_planned_steps()[-1])
-            commit = replace(
-                commit, evaluated_step=leader.evaluation.checkpoint.step if leader.evaluation else 0
-            )
-            leader.proposer.propose(commit, [*reply.state_parts, reply.weights, reply.state])
+            leader.propose_commit(commit, reply, reply.step_s)
             pipeline.retain_weights(leader.run.weights_digests)  # No later window needs others.
-            now = leader.environment.get_time()
-            leader.speed_meter.add_window(
-                reply.window, commit.requested_at, now, commit.step_count, reply.step_s
-            )
-            if leader.run.is_paused:  # The later windows opened before the operator set `pause_step`.
-                leader.discard_speculation()
+        case trainer.StateSaved() if (
+            isinstance(pipeline, GroupedPipeline) and reply.training_pass == training_pass
+        ):
+            pipeline.handle_state_saved(reply)
         case trainer.GradientOutOfRange() if pipeline and reply.training_pass == training_pass:
             leader.discard_speculation()
             if not leader.run.is_finished:

@@ -48,6 +48,8 @@ class FillRows(Message):
     sources: list[BlockRange]
     rows: memoryview
     """Three uint32 arrays: each row's index among the rows of `sources`, window offset, and client."""
+    first_row: int = 0
+    """Added to each window offset in the checksum, so that the checksums of consecutive windows add up."""
 
 
 class WritePlaintext(Message):

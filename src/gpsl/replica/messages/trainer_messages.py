@@ -89,6 +89,14 @@ class TrainWindow(Message):
     """The client-side weights of `weights_version`, which computed the activations."""
     repeats_weights: bool = False
     """If True, `weights` is omitted, and equals that of the previous `TrainWindow`."""
+    is_grouped: bool = False
+    """If True, the window needs no `ApplyGradient`, and only a `SaveState` saves its result."""
+
+
+class SaveState(Message):
+    """Save the state after all grouped windows that were requested so far. Answered with `StateSaved`."""
+
+    training_pass: int
 
 
 class ApplyGradient(Message):
@@ -190,6 +198,18 @@ class WindowTrained(Message):
     input_checksum: bytes = b""
     gradient_checksum: bytes = b""
     """Both as in `SealWindow`. Empty for a window without a backward phase."""
+    mean_loss: float = 0.0
+    step_s: float = 0.0
+    """Both as in `WindowFinished`. Set only for a grouped window."""
+
+
+class StateSaved(Message):
+    """The fields are as in `WindowFinished`."""
+
+    training_pass: int
+    weights: Blob
+    state: Blob
+    state_parts: list[Blob]
 
 
 class EarlyStateParts(Message):
@@ -296,6 +316,7 @@ TrainerRequest = (
     | Initialize
     | Restore
     | PreloadState
+    | SaveState
     | EndTrainingPass
     | TrainWindow
     | ApplyGradient
@@ -307,6 +328,7 @@ TrainerReply = (
     | Initialized
     | WindowTrained
     | EarlyStateParts
+    | StateSaved
     | WindowFinished
     | GradientOutOfRange
     | TrainingPassEnded

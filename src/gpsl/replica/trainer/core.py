@@ -27,6 +27,8 @@ from gpsl.replica.trainer.engine import TrainingEngine, Window
 from gpsl.replica.trainer.evaluation.evaluator import Evaluator
 from gpsl.replica.trainer.model_description import describe_model
 from gpsl.replica.trainer.state_parts import PartStore, StoredSnapshot
+from gpsl.replica.trainer.step.row_transfers import RowSource
+from gpsl.replica.trainer.step.server_step import WindowBatches
 from gpsl.replica.trainer.step.trained_window import TrainedWindow
 from gpsl.replica.trainer.task_check import TaskCheck
 from gpsl.settings import RunSettings
@@ -73,6 +75,8 @@ class Trainer:
         self._evaluator: Evaluator
         self._restore_request: messages.Restore
         self._last_weights: memoryview | None = None
+        self._last_rows: RowSource | None = None
+        """Those of the grouped window that was requested last."""
         self.is_task_checked = False
         self._wait_policy = WaitPolicy()
 
@@ -110,7 +114,10 @@ class Trainer:
                         request.weights = self._last_weights
                     self._last_weights = request.weights
                     if request.training_pass == self._training_pass and not self._step_error:
-                        self._jobs.append(self._train_window(request))
+                        self._jobs.append(self._train_window(request, self._queue_batches(request)))
+                case messages.SaveState():
+                    if request.training_pass == self._training_pass:
+                        self._jobs.append(self._save_state(request))
                 case messages.ApplyGradient():
                     if request.training_pass == self._training_pass:
                         self._finish_window(request)
@@ -155,6 +162,7 @@ class Trainer:
         self._training_pass, self._step_error = training_pass, None
         self._jobs.clear()
         self._pending.clear()
+        self._last_rows = None
 
     def _fail_training_pass(self, error: BaseException) -> None:
         is_device_error = not is_device_usable(self._device)
@@ -203,7 +211,19 @@ class Trainer:
         release_freed_memory()
         return error
 
-    def _train_window(self, request: messages.TrainWindow) -> Iterator[None]:
+    def _queue_batches(self, request: messages.TrainWindow) -> WindowBatches | None:
+        """Decode a grouped window now, so that its first rows are read during the previous window."""
+        if not request.is_grouped:
+            return None
+        buffer = WindowBuffer(self._arena, request.span)
+        activations, labels = buffer.activations.reshape(-1).data, buffer.labels.reshape(-1).data
+        batches = self._engine.server_trainer.decode_batches(activations, labels, None)
+        if self._last_rows:
+            self._last_rows.successor = batches.rows
+        self._last_rows = batches.rows
+        return batches
+
+    def _train_window(self, request: messages.TrainWindow, batches: WindowBatches | None) -> Iterator[None]:
         buffer = WindowBuffer(self._arena, request.span)
         activations, labels = buffer.activations.reshape(-1).data, buffer.labels.reshape(-1).data
         check_error = None
@@ -217,7 +237,7 @@ class Trainer:
                 messages.WindowTrained(request.training_pass, request.window, input_checksum, checksum)
             )
 
-        batches = self._engine.server_trainer.decode_batches(
+        batches = batches or self._engine.server_trainer.decode_batches(
             activations,
             labels,
             report_gradients if request.trains_client and not check_error else None,
@@ -229,6 +249,14 @@ class Trainer:
         if check_error:
             raise check_error
         step_s = (time.perf_counter() - started_at) / trained.position.step_count
+        if request.is_grouped:
+            self._engine.update_client_half(trained, None)
+            self._send(
+                messages.WindowTrained(
+                    request.training_pass, request.window, mean_loss=trained.mean_loss, step_s=step_s
+                )
+            )
+            return
         snapshot = self._begin_state()
         # Parts of later windows would delay the next commit.
         if request.trains_client and not self._pending and snapshot.may_have_parts:
@@ -264,6 +292,12 @@ class Trainer:
             )
 
         self._send(build_reply)
+
+    def _save_state(self, request: messages.SaveState) -> Iterator[None]:
+        """The job saves the state when its turn comes."""
+        build_blobs = self._complete_state(self._begin_state())
+        self._send(lambda: messages.StateSaved(request.training_pass, *build_blobs()))
+        yield from ()
 
     def _begin_state(self) -> StoredSnapshot:
         """Copy the server half, which is hashed during the backward phase."""

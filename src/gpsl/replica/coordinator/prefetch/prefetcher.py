@@ -218,6 +218,8 @@ class Prefetcher:
             self._update_plan()
         if may_request_rows:
             self._request_rows(windows)
+        if pipeline and self._plan:
+            pipeline.store_row_count = self.store.count_capacity_rows()
         if pipeline:
             pipeline.store_bytes = self.store.memory_bytes and min(
                 self.store.memory_bytes, self.store.count_max_memory_bytes()
@@ -280,15 +282,19 @@ class Prefetcher:
 
     def _request_rows(self, windows: list[Window]) -> None:
         clients, self._due_clients = self._due_clients, set()
-        for client in sorted(clients) if windows or self._plan else ():
-            for window in windows:
-                for run in window.stored_rows.list_runs(client) if client in window.missing_clients else ():
+        for window in windows:  # A peer serves fetches in order, and the oldest window must not wait.
+            for client in sorted(clients & window.missing_clients):
+                for run in window.stored_rows.list_runs(client):
                     self.copier.fetch_required_blocks(*run)
+        has_grouped_commits = self._run.has_grouped_commits
+        for client in sorted(clients) if windows or self._plan else ():
             if self._may_request_rows(client):
                 for window in windows:
                     if client in (rows := window.stored_rows).missing_clients:
-                        runs = rows.list_runs(client)
-                        self._uploads.request_required_rows(client, runs, rows.weights, window.spec.window)
+                        priority = window.spec.completed_steps if has_grouped_commits else window.spec.window
+                        self._uploads.request_required_rows(
+                            client, rows.list_runs(client), rows.weights, priority
+                        )
                 if self.final_weights and self._plan:
                     targets = self._iterate_current_targets(self._plan, client)
                     self._uploads.request_target_rows(client, targets, self.final_weights)

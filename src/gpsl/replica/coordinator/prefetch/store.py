@@ -46,12 +46,10 @@ from gpsl.replica.messages.row_blocks import (
     StreamFile,
     get_block_format,
 )
-from gpsl.schedule.memory import TensorSizes, add_page_tables
+from gpsl.schedule.memory import MAX_OPEN_WINDOWS, TensorSizes, add_page_tables, count_held_states
 
 logger = logging.getLogger(__name__)
 
-MAX_OPEN_WINDOWS = 3
-"""The windows that are open while clients upload ahead: one trains, one is ready and one is being filled."""
 PRUNE_FRACTION = 1 / 32
 PRUNED_STREAMS_PER_TICK = 1000
 """Deleting visits every stream. Unless `PRUNE_FRACTION` of the rows has committed, it waits for one tick for
@@ -138,9 +136,8 @@ class RowStore:
         training, row_bytes = run.settings.training, self.block_format.row_dtype.itemsize
         span_bytes = MAX_OPEN_WINDOWS * run.schedule.window_steps * training.batch_size * row_bytes
         used_bytes = add_page_tables(span_bytes, self._environment.gateway_count)
-        return max(
-            0, training.max_in_flight_bytes - used_bytes - (MAX_OPEN_WINDOWS + 1) * self._snapshot_bytes
-        )
+        used_bytes += count_held_states(run.has_grouped_commits) * self._snapshot_bytes
+        return max(0, training.max_in_flight_bytes - used_bytes)
 
     def allows_disk(self, client: int) -> bool:
         return client not in self._memory_only_clients

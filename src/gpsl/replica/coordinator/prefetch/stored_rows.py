@@ -104,12 +104,14 @@ class StoredRows:
         ):
             self.missing_clients.remove(client)
 
-    def build_commands(self, span: WindowSpan, fill_ids: Iterator[int]) -> list[FillRows]:
+    def build_commands(self, span: WindowSpan, first_row: int, fill_ids: Iterator[int]) -> list[FillRows]:
         assert self.is_ready_to_fill
         self._is_requested = True
         self._pending_parts = {next(fill_ids): part for part in self._parts}
         return [
-            FillRows(fill_id, span, [stream.get_range(start, stop) for stream, start, stop in runs], rows)
+            FillRows(
+                fill_id, span, [run.stream.get_range(run.start, run.stop) for run in runs], rows, first_row
+            )
             for fill_id, (runs, rows) in self._pending_parts.items()
         ]
 

@@ -5,6 +5,7 @@ Rules:
 - Other rows are requested in training order, up to the client's `Target`s.
 - A request is no longer than the client's lead, so all clients cover the next windows before any runs ahead.
 - A request's priority is the first window that may need its rows, because it cannot be raised later.
+  With grouped commits it is the first such step, because those windows have no lasting numbers.
 - Each client has its own share of the bytes in transit, so a stalled one holds back no other.
 - After a failed request, the client's next one waits for a heartbeat interval or a new session.
 """
@@ -259,5 +260,7 @@ def _estimate_first_window(run: RunState, lead_rows: float) -> int:
     """Assume the longest windows. Before the initialization, neither they nor the pool size are known."""
     if run.initialization is None:
         return 0
+    if run.has_grouped_commits:
+        return run.step_count + int(lead_rows) // run.settings.training.batch_size
     window_rows = run.initialization.pipeline.window_steps * run.settings.training.batch_size
     return run.window_count + int(lead_rows) // window_rows

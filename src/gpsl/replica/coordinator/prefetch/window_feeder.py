@@ -83,7 +83,9 @@ class WindowFeeder:
         return None
 
     def fill_window(self, window: Window) -> None:
-        for command in window.stored_rows.build_commands(window.span, self._store.request_ids):
+        for command in window.stored_rows.build_commands(
+            window.span, window.first_row, self._store.request_ids
+        ):
             self._environment.send_to_gateway(next(self._gateways), command)
 
     def _open_stream(self, allocations: list[Allocation | None], weights_id: bytes, client: int) -> Stream:

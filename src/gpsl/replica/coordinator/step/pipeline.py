@@ -10,6 +10,7 @@ Rules:
 - A reply counts only for the attempt that requested it.
 - With early stopping, the windows after a checkpoint open during its evaluation, and train after it.
 - A boundary step is an attempt of its own.
+- A window of a frozen client half ends at each checkpoint, so that no result depends on the windows' lengths.
 - When the committed state changes the rows of a trained window, a new training pass starts from the committed
   weights and the rows in the arena. The attempt ends before a window whose length or kind changes.
 """
@@ -24,7 +25,6 @@ from gpsl.protocol.client_messages import WindowSpec
 from gpsl.protocol.fixed_point import GradientFormat
 from gpsl.replica.coordinator.environment import Environment, broadcast_command
 from gpsl.replica.coordinator.membership.sessions import Sessions
-from gpsl.replica.coordinator.prefetch.store import MAX_OPEN_WINDOWS
 from gpsl.replica.coordinator.prefetch.weights import has_final_weights
 from gpsl.replica.coordinator.step.spans import Spans
 from gpsl.replica.coordinator.step.upcoming_rows import MAX_PREDICTED_STEPS, find_upcoming_rows
@@ -39,6 +39,7 @@ from gpsl.replica.messages import gateway_messages as local
 from gpsl.replica.messages import trainer_messages as trainer
 from gpsl.replica.messages.window_buffer import WindowShape, WindowSpan
 from gpsl.sampling.sampler import Cursor, Selection
+from gpsl.schedule.memory import MAX_OPEN_WINDOWS
 from gpsl.schedule.windows import PlannedWindow
 
 MAX_OPENING_S = 0.5
@@ -76,6 +77,8 @@ class Pipeline:
         self.needs_slots = False
         self.store_bytes = 0
         """The part of `max_in_flight_bytes` that the row store uses."""
+        self.store_row_count = 0
+        """The uncommitted rows that the row store has room for."""
         self._awaits_silent_client = False
         self._is_training_suspended = False
         self._has_stale_cursor = False
@@ -88,6 +91,7 @@ class Pipeline:
         self._spans = spans
         self._sessions = sessions
         self._layout = run.initialization.layout
+        self._is_frozen = run.initialization.gradient_bytes == 0
         self._snapshot_bytes = prepared.sizes.state_bytes + prepared.sizes.client_weight_bytes
         self._opened_steps = self._first_step = run.step_count
         self._next_to_open = self._next_to_train = self._next_to_update = run.window_count
@@ -140,6 +144,10 @@ class Pipeline:
     def get_blocking_window(self) -> Window | None:
         """Return the oldest window that lacks activations or weight gradients."""
         return next((window for window in self.windows.values() if window.missing_clients), None)
+
+    def list_unfinished_windows(self) -> list[int]:
+        """Return the indices of the windows that lack more than their turn to commit."""
+        return [i for i, window in self.windows.items() if window.state is not WindowState.READY_TO_UPDATE]
 
     def get_window_awaiting_key(self) -> Window | None:
         """Return the oldest window, if it waits only for its key holder."""
@@ -276,6 +284,7 @@ class Pipeline:
             row_checksum=None if window.spec.trains_client else window.stored_rows.checksum,
             skips_void_slots=not window.spec.trains_client,
             state_parts=tuple(part.digest for part in reply.state_parts),
+            first_checksum_offset=0 if window.spec.trains_client else window.first_row,
         )
 
     def retain_weights(self, digests: Iterable[bytes]) -> None:
@@ -283,6 +292,17 @@ class Pipeline:
 
     def send_ready_requests(self) -> None:
         """Send every request whose inputs are ready."""
+        self._request_updates()
+        self.requests.send_due_requests()
+        while (
+            window := self._find_complete_window(self._next_to_train, WindowState.COLLECTING_ROWS)
+        ) and self._may_train(window):
+            self._request_training(window)
+        deadline = self._environment.get_time() + MAX_OPENING_S
+        while self._open_window() and self._environment.get_time() < deadline:
+            pass
+
+    def _request_updates(self) -> None:
         while window := self._find_complete_window(self._next_to_update, WindowState.READY_TO_UPDATE):
             window.apply_event(WindowEvent.UPDATE_REQUESTED)
             self._environment.send_to_trainer(
@@ -295,31 +315,27 @@ class Pipeline:
                 )
             )
             self._next_to_update += 1
-        self.requests.send_due_requests()
-        while (
-            window := self._find_complete_window(self._next_to_train, WindowState.COLLECTING_ROWS)
-        ) and self._may_train(window):
-            window.apply_event(WindowEvent.TRAINING_REQUESTED)
-            self._allocate_gradient_span(window)
-            repeats_weights = window.spec.weights_digest == self._trained_weights_digest
-            self._trained_weights_digest = window.spec.weights_digest
-            self._environment.send_to_trainer(
-                trainer.TrainWindow(
-                    self.training_pass,
-                    self._next_to_train,
-                    window.spec.completed_steps,
-                    window.span,
-                    window.spec.weights_version,
-                    window.spec.trains_client,
-                    None if repeats_weights else window.weights,
-                    repeats_weights,
-                )
+
+    def _request_training(self, window: Window) -> None:
+        window.apply_event(WindowEvent.TRAINING_REQUESTED)
+        self._allocate_gradient_span(window)
+        repeats_weights = window.spec.weights_digest == self._trained_weights_digest
+        self._trained_weights_digest = window.spec.weights_digest
+        self._environment.send_to_trainer(
+            trainer.TrainWindow(
+                self.training_pass,
+                self._next_to_train,
+                window.spec.completed_steps,
+                window.span,
+                window.spec.weights_version,
+                window.spec.trains_client,
+                None if repeats_weights else window.weights,
+                repeats_weights,
+                self._run.has_grouped_commits,
             )
-            self._next_to_train += 1
-            self._predict_requests(window)
-        deadline = self._environment.get_time() + MAX_OPENING_S
-        while self._open_window() and self._environment.get_time() < deadline:
-            pass
+        )
+        self._next_to_train += 1
+        self._predict_requests(window)
 
     def _predict_requests(self, window: Window) -> None:
         """At 1 x 1, set `window.upcoming_rows` while the trainer runs the window's step."""
@@ -379,7 +395,21 @@ class Pipeline:
 
     def _get_step_count(self, plan: PlannedWindow, completed_steps: int, remaining_samples: int) -> int:
         max_step_count = self._get_max_step_count(completed_steps, remaining_samples)
+        if self._is_frozen:
+            interval = self._run.settings.training.checkpoint_interval_steps
+            max_step_count = min(max_step_count, interval - completed_steps % interval)
         return min(max_step_count, self._settings.get_window_steps(completed_steps, plan.window_steps))
+
+    def _get_planned_window(self, index: int) -> PlannedWindow | None:
+        return self._run.get_planned_window(index)
+
+    def _get_first_uncommitted_window(self) -> int:
+        """Call this only while no commit is pending."""
+        return self._run.window_count
+
+    def _count_held_states(self) -> int:
+        """Return how many states the uncommitted windows hold, with the next one to open."""
+        return self._next_to_open + 1 - self._run.window_count
 
     def _has_next_window(self) -> bool:
         may_open = not self._is_truncated and self._run.may_open_window(self._opened_steps)
@@ -388,7 +418,8 @@ class Pipeline:
     def _select_open_windows(self) -> dict[int, tuple[Cursor, Selection]]:
         """Return the start and the rows of each window that stays open, and move `cursor` after them."""
         run, selections = self._run, {}
-        self.cursor, completed_steps, first_window = self._sampler.cursor, run.step_count, run.window_count
+        self.cursor, completed_steps = self._sampler.cursor, run.step_count
+        first_window = self._get_first_uncommitted_window()
         if suspended := self.windows.get(self._first_suspended_window):
             self.cursor, completed_steps, first_window = (
                 suspended.start,
@@ -398,7 +429,8 @@ class Pipeline:
             selections = {i: (w.start, w.selection) for i, w in self.windows.items() if i < first_window}
         deadline = self._environment.get_time() + MAX_REVISION_S
         for index in range(first_window, self._next_to_open):
-            plan, window = run.planned_windows[index - run.window_count], self.windows.get(index)
+            plan, window = self._get_planned_window(index), self.windows.get(index)
+            assert plan, "an open window is planned"
             if (
                 window
                 and window.state is WindowState.COLLECTING_ROWS
@@ -434,7 +466,7 @@ class Pipeline:
         self._next_to_open = min(self._next_to_open, window.spec.window)
 
     def _open_window(self) -> bool:
-        plan = self._run.get_planned_window(self._next_to_open)
+        plan = self._get_planned_window(self._next_to_open)
         if plan is None or self._has_stale_cursor or not self._has_next_window() or self._is_paced(plan):
             return False
         step_count = self._get_step_count(plan, self._opened_steps, self.remaining_samples)
@@ -498,11 +530,10 @@ class Pipeline:
     def _allocate_span(self, row_count: int, trains_client: bool) -> WindowSpan | None:
         sum_count = self._environment.gateway_count if trains_client else 0
         shape = WindowShape(self._layout, row_count, sum_count, self._gradient_format.encoded_bytes)
-        uncommitted_count = self._next_to_open + 1 - self._run.window_count
         limit_bytes = (
             self._run.settings.training.max_in_flight_bytes
             - self.store_bytes
-            - uncommitted_count * self._snapshot_bytes
+            - self._count_held_states() * self._snapshot_bytes
         )
         offset = self._spans.allocate_span(self.training_pass, sum(shape.region_bytes), limit_bytes)
         return None if offset is None else WindowSpan(offset, shape)

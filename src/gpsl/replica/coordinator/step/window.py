@@ -66,6 +66,11 @@ class Window:
         return self._state
 
     @property
+    def first_row(self) -> int:
+        """The number of the run's rows that train before this window."""
+        return self.spec.completed_steps * (len(self.selection.clients) // self.step_count)
+
+    @property
     def missing_clients(self) -> set[int]:
         """The clients whose rows or weight gradients the window awaits."""
         return self.rows.missing_clients or self.stored_rows.missing_clients or self._missing_gradients

@@ -47,5 +47,5 @@ class WindowFiller:
         buffer = WindowBuffer(self._arena, command.span)
         buffer.write_activations(offsets, rows["activations"])
         buffer.labels[offsets] = rows["labels"]
-        checksum = compute_row_checksum(offsets, clients, rows["index"])
+        checksum = compute_row_checksum(offsets + np.uint64(command.first_row), clients, rows["index"])
         self._emit(RowsFilled(fill_id, checksum, offsets[~rows["is_readable"]].tolist(), []))

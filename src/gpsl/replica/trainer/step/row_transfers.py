@@ -4,7 +4,7 @@ import contextlib
 import functools
 import warnings
 from abc import ABC, abstractmethod
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 
 import torch
 
@@ -18,6 +18,8 @@ class RowSource(ABC):
 
     allocates_batches = False
     """Whether `read_activations` returns a new tensor in the server model's input format."""
+    successor: "RowSource | None" = None
+    """The next window's rows, if they may be read during this window's last step."""
 
     @abstractmethod
     def read_activations(self, step: int) -> torch.Tensor:
@@ -80,6 +82,12 @@ class CudaRowTransfers(RowTransfers):
 
     _upload: tuple[torch.Tensor, torch.cuda.Event] | None = None
     _download: tuple[int, torch.Tensor, torch.cuda.Event] | None = None
+
+    @contextlib.contextmanager
+    def overlap_pass(self, step: int) -> Iterator[None]:
+        yield
+        if self.successor and step == len(self._sources) - 1:
+            self.successor.prefetch_activations(0)
 
     def prefetch_activations(self, step: int) -> None:
         stream, _ = _get_copy_streams(self._device)

@@ -62,6 +62,8 @@ class ThreadedRowTransfers(RowTransfers):
         try:
             if step + 1 < len(self._sources):
                 copies += self._start_reading(step + 1)
+            elif isinstance(self.successor, ThreadedRowTransfers):
+                copies += self.successor._start_reading(0)
             yield
         finally:
             _finish_copies(copies)
