@@ -96,9 +96,10 @@ figures can be out of date. The [manual](../docs/README.md) describes the presen
 - [Every finding is declared](decisions/declared-findings.md)
 - [A split keeps each patient on one side](decisions/patient-groups.md)
 - [One current dataset instead of order probes](decisions/one-current-dataset.md)
-- [A log of used samples for datasets without ids](decisions/use-log.md)
+- [A log of used samples for datasets without ids](decisions/use-log.md). **Superseded** by [manifests](decisions/manifests.md).
 - [Checking stored samples without a clock](decisions/repeated-load-check.md)
 - [Three changes of the data that no client can detect exactly](decisions/sample-identity-limits.md)
+- [Manifests: every sample is loaded by its id](decisions/manifests.md)
 - [Admit validation samples, instead of searching for moved ones](decisions/validation-admission.md)
 
 ## Security and privacy

@@ -12,7 +12,7 @@ import typer
 from typer.testing import CliRunner
 
 from gpsl.cli.audit import run_audit, write_report
-from gpsl.client.datasets.sample_list import SampleList
+from gpsl.client.datasets.sample_list import compute_list_digest, save_sample_ids
 from gpsl.client.records import write_previous_run_id
 from gpsl.errors import GpslError
 from gpsl.ledger import commands
@@ -122,10 +122,10 @@ def test_lookup_by_dataset_index_ignores_obsolete_attempts(tmp_path):
 
 def test_lookup_by_sample_id_reads_the_saved_list(tmp_path):
     run = RecordedRun(COUNTS, 16, epochs=2).commit_windows()
-    samples = SampleList.from_dataset(30, [f"image-{29 - row:02d}.png" for row in range(30)])
-    samples.save(tmp_path / "sample-lists")
+    ids = [f"image-{row:02d}.png" for row in range(30)]
+    save_sample_ids(tmp_path / "sample-lists", digest := compute_list_digest(ids, b""), ids, b"")
     for record in run.records[1]:
-        record.segments = [(epoch, samples.digest, row_count) for epoch, _, row_count in record.segments]
+        record.segments = [(epoch, digest, row_count) for epoch, _, row_count in record.segments]
     run.write_files(tmp_path)
     outcome = look_up_sample(tmp_path, "image-07.png")
     assert outcome.exit_code == 0

@@ -8,7 +8,7 @@ import pytest
 
 from gpsl.audit.run import audit_run, format_audit
 from gpsl.audit.sample_lookup import find_sample_uses, format_lookup
-from gpsl.client.datasets.sample_list import SampleList
+from gpsl.client.datasets.sample_list import compute_list_digest
 from gpsl.client.records import RECORDS_FORMAT_VERSION, RecordsHeader
 from gpsl.ledger.chain import LINK_BYTES
 from tests.audit.recorded_run import RecordedRun, encode_records, get_verdict
@@ -87,8 +87,8 @@ def test_evaluation_needs_no_step(tmp_path):
 
 def test_numeric_id_is_not_read_as_an_index_if_the_list_of_ids_is_lost(tmp_path):
     run = RecordedRun([32], 8).commit_windows()
-    samples = SampleList.from_dataset(32, list(map(str, range(32))), hashlib.sha256().digest())
-    run.records[0] = [msgspec.structs.replace(run.records[0][0], segments=[(0, samples.digest, 32)])]
+    digest = compute_list_digest(sorted(map(str, range(32))), hashlib.sha256().digest())
+    run.records[0] = [msgspec.structs.replace(run.records[0][0], segments=[(0, digest, 32)])]
     run.write_files(tmp_path)
     lookup = find_sample_uses("17", tmp_path / "sample-lists", tmp_path / "records" / "clinic-0")
     assert (lookup.uses, lookup.unsearched_epochs) == ([], [(run.run_id.hex(), 0)])

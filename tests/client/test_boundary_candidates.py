@@ -1,10 +1,7 @@
 """An inventory for the ledger names the samples that a boundary step may use."""
 
-import random
-
 import pytest
 
-from gpsl.client.datasets.boundary_samples import map_tail_rows
 from gpsl.ledger.commands import Allocation
 from gpsl.ledger.epoch import resolve_head_ranks
 from gpsl.protocol import client_messages as wire
@@ -46,17 +43,6 @@ def test_tail_candidates_follow_their_ids_into_a_changed_list(tmp_path):
 def test_tail_candidates_without_ids_follow_their_content_into_another_order(tmp_path):
     tail, inventory, numbers = take_inventory(tmp_path, [range(8), [3, 0, 7, 1, 6, 2, 4, 5]], has_ids=False)
     assert [numbers[index] for index in inventory.tail_candidates] == tail and inventory.is_reordered
-
-
-def test_tail_rows_stay_distinct_if_only_some_are_found():
-    generator = random.Random(1)
-    for _ in range(200):
-        tail, found_count = generator.sample(range(8), 5), generator.randrange(6)
-        found_rows = dict(
-            zip(generator.sample(tail, found_count), generator.sample(range(8), found_count), strict=True)
-        )
-        rows = map_tail_rows(tail, found_rows, 8)
-        assert len(set(rows)) == 5 and found_rows.items() <= set(zip(tail, rows, strict=True))
 
 
 @pytest.mark.parametrize("head_indices", [(), (7, 2, 30)])

@@ -20,7 +20,7 @@ EPOCH_COUNT = 12
 
 
 @pytest.mark.parametrize("lead_epochs", [1, 4])
-def test_only_the_epochs_from_the_one_before_the_current_one_keep_their_datasets(tmp_path, lead_epochs):
+def test_only_the_last_epoch_keeps_its_dataset_and_only_the_open_ones_their_manifests(tmp_path, lead_epochs):
     references = {}
 
     def load_dataset(client):
@@ -34,7 +34,8 @@ def test_only_the_epochs_from_the_one_before_the_current_one_keep_their_datasets
         worker.take_inventory(wire.InventoryRequest(epoch, epoch, None, [], context, head_candidate_count=1))
     gc.collect()
     kept_epochs = [epoch for epoch, inputs in references.items() if any(ref() is not None for ref in inputs)]
-    assert kept_epochs == list(range(context.epoch - 1, EPOCH_COUNT))
+    assert kept_epochs == [EPOCH_COUNT - 1]
+    assert list(worker._epochs.data_by_epoch) == list(range(context.epoch - 1, EPOCH_COUNT))
 
 
 def check_dataset_memory(directory):

@@ -1,4 +1,4 @@
-"""The pass over a dataset without ids stops with the client's hours, and continues where it stopped."""
+"""The pass over a dataset without ids stops with the client's hours, and is repeated afterwards."""
 
 import contextlib
 import errno
@@ -13,13 +13,11 @@ from msgspec.structs import replace
 from torch.utils.data import default_collate
 
 from gpsl.client.connection.protocol import ClientProtocol
-from gpsl.client.datasets import sample_keys
+from gpsl.client.datasets import fingerprints
 from gpsl.client.datasets.interruption import HoursEndedError
-from gpsl.client.datasets.order_proofs import decode_proof
+from gpsl.client.datasets.key_sets import find_members, sort_distinct_keys
 from gpsl.client.datasets.row_reader import RowReader
 from gpsl.client.datasets.sample_list import SampleListChangedError
-from gpsl.client.datasets.sample_search import compute_fingerprints
-from gpsl.client.validation.key_sets import find_members, sort_distinct_keys
 from gpsl.errors import DataError
 from gpsl.model.task import Task
 from gpsl.protocol import client_messages as wire
@@ -33,7 +31,7 @@ ROW_COUNT, LOADS_PER_PERIOD = 2000, 900
 
 @pytest.fixture(autouse=True)
 def use_fixed_chunks(monkeypatch):
-    monkeypatch.setattr(sample_keys, "MAX_FAST_CHUNK_S", 0)
+    monkeypatch.setattr(fingerprints, "MAX_FAST_CHUNK_S", 0)
 
 
 class Site:
@@ -41,7 +39,7 @@ class Site:
 
     def __init__(self, directory):
         self.directory, self.numbers, self.load_counts = directory, list(range(ROW_COUNT)), Counter()
-        self.remaining_loads, self.failing_row = float("inf"), None
+        self.remaining_loads, self.failing_row, self.offset_by_row = float("inf"), None, Counter()
         self.restart_worker()
 
     def restart_worker(self):
@@ -53,14 +51,15 @@ class Site:
                 site.remaining_loads -= 1
                 if index == site.failing_row:
                     raise OSError(errno.EIO, "Input/output error")
-                return super().__getitem__(index)
+                inputs, label = super().__getitem__(index)
+                return inputs + site.offset_by_row[index], label
 
         self.worker = start_worker(
             self.directory,
             load_dataset=lambda _: CountedSamples(self.numbers),
             load_validation_dataset=lambda _: NumberedSamples(range(-20, 0)),
         )
-        self.worker._source.scopes._is_within_hours = lambda: self.remaining_loads > 0
+        self.worker._source.interruptions._is_within_hours = lambda: self.remaining_loads > 0
 
     def run_period(self, load_count=LOADS_PER_PERIOD, request=lambda worker: open_epoch(worker, 0)):
         """Return None if the hours end first."""
@@ -70,42 +69,21 @@ class Site:
         except HoursEndedError:
             return None
 
-    def list_progress_files(self):
-        return list(self.directory.glob("sample-orders/*/*.training-*"))
-
 
 def test_inventory_loads_most_samples_once(tmp_path):
-    allocation = open_epoch((site := Site(tmp_path)).worker, 0)
+    open_epoch((site := Site(tmp_path)).worker, 0)
     assert np.median(list(site.load_counts.values())) == 1 and len(site.load_counts) == ROW_COUNT
-    assert decode_proof(allocation).hashed_count == ROW_COUNT and not site.list_progress_files()
 
 
-@pytest.mark.parametrize("fault", ["none", "restart", "torn file", "appended rows"])
-def test_interrupted_inventory_continues_and_has_the_same_result(tmp_path, fault):
-    site, period_count = Site(tmp_path), 1
+def test_inventory_is_interrupted_only_once_and_has_the_same_result(tmp_path):
+    site = Site(tmp_path)
     site.numbers[5] = -3
-    while not (allocation := site.run_period()):
-        period_count += 1
-        assert period_count <= 6 and site.remaining_loads == 0
-        if fault == "torn file" and period_count > 2:
-            (path := site.list_progress_files()[0]).write_bytes(path.read_bytes()[:-7])
-        elif fault == "appended rows":
-            site.numbers.append(len(site.numbers))
-        if fault != "none":
-            site.restart_worker()
-    assert period_count >= 3 and not site.list_progress_files()
+    assert site.run_period() is None and site.remaining_loads == 0
+    assert (allocation := site.run_period())
     assert "skips 1 of 20" in describe_skips(site.worker.split_summary, bytes(16))
     delete_state(tmp_path)
     site.restart_worker()
     assert site.run_period(float("inf")) == allocation
-
-
-def test_rows_that_moved_during_an_interruption_are_hashed_again_without_another_one(tmp_path):
-    site = Site(tmp_path)
-    assert site.run_period() is None and site.run_period() is None
-    site.numbers[300:301] = []
-    site.numbers[7] = -3
-    assert site.run_period() and "skips 1 of 20" in describe_skips(site.worker.split_summary, bytes(16))
 
 
 @pytest.mark.parametrize("is_restarted", [False, True])
@@ -123,19 +101,19 @@ def test_row_that_changed_during_the_first_interruption_is_hashed_again(tmp_path
     site.worker.check_allocation(allocation)
 
 
-@pytest.mark.parametrize("interruption_count", [0, 2])
-def test_row_that_changed_after_its_hashing_is_not_validated_once_it_has_trained(
-    tmp_path, interruption_count
-):
-    site = Site(tmp_path)
-    assert not any(site.run_period() for _ in range(interruption_count))
-    allocation = None if interruption_count else site.run_period(float("inf"))
-    site.numbers[104] = -3
-    site.worker._epochs.discard_epoch(0)
-    allocation = allocation or site.run_period(float("inf"))
+@pytest.mark.parametrize("change", ["in the open dataset", "after a reload", "after a restart"])
+def test_row_that_changed_after_its_hashing_is_not_validated_once_it_has_trained(tmp_path, change):
+    (site := Site(tmp_path)).numbers[104] = -3
+    site.offset_by_row[104] = 1
+    allocation, summary = site.run_period(float("inf")), site.worker.split_summary
+    site.offset_by_row.clear()
+    if change == "after a reload":
+        site.worker._epochs.release_dataset()
+    elif change == "after a restart":
+        site.restart_worker()
     site.remaining_loads = float("inf")
     assert -3 in get_numbers(finish_job(site.worker.run_forward(create_work(allocation, range(ROW_COUNT)))))
-    context = wire.SplitContext(ROW_COUNT, site.worker.split_summary)
+    context = wire.SplitContext(ROW_COUNT, summary)
     reply = finish_job(
         site.worker.run_validation(wire.ValidationRequest(1, 0, WEIGHTS, 0, 70, split_context=context))
     )
@@ -150,11 +128,13 @@ def test_row_keys_do_not_depend_on_the_chunk(tmp_path, random_row):
             return inputs + torch.rand(()) if index == random_row else inputs, label
 
     reader = RowReader(AugmentedSamples(range(32)), Site(tmp_path).worker._engine)
-    keys, is_random = sample_keys.compute_row_keys(reader, np.arange(32))
-    assert is_random and keys.tobytes() == b"".join(compute_fingerprints(reader, range(32)).values())
+    assert np.array_equal(
+        fingerprints.RowHasher(reader).hash_rows(np.arange(32)),
+        fingerprints.compute_fingerprints(reader, range(32)),
+    )
 
 
-def test_proof_and_snapshot_call_load_batch_with_whole_batches(tmp_path):
+def test_pass_calls_load_batch_with_whole_batches(tmp_path):
     batch_sizes = []
 
     class Table(NumberedSamples):
@@ -166,15 +146,8 @@ def test_proof_and_snapshot_call_load_batch_with_whole_batches(tmp_path):
     worker._engine.training = replace(worker._engine.training, client_chunk_size=100)
     task = worker._engine.task
     task.load_validation_dataset = MethodType(Task.load_validation_dataset, task)
-    assert decode_proof(open_epoch(worker, 0)).hashed_count == ROW_COUNT
+    assert open_epoch(worker, 0).sample_count == ROW_COUNT
     assert batch_sizes.count(1) < ROW_COUNT // 2
-
-
-def test_request_without_progress_is_interrupted_only_once(tmp_path):
-    site = Site(tmp_path)
-    assert site.run_period(10) is None and not list(tmp_path.glob("sample-orders/*/0-*"))
-    assert site.run_period(10) is None and list(tmp_path.glob("sample-orders/*/*.attempted.*"))
-    assert site.run_period(10) is None and list(tmp_path.glob("sample-orders/*/*.validation-*"))
 
 
 def test_failed_inventory_leaves_no_hashes_for_corrected_data(tmp_path):
@@ -186,12 +159,12 @@ def test_failed_inventory_leaves_no_hashes_for_corrected_data(tmp_path):
     assert "skips 1 of 20" in describe_skips(site.worker.split_summary, bytes(16))
 
 
-def test_proof_after_a_state_loss_continues_and_reads_the_present_rows(tmp_path):
+def test_pass_after_a_state_loss_continues_and_reads_the_present_rows(tmp_path):
     allocation = open_epoch((site := Site(tmp_path)).worker, 0)
     delete_state(tmp_path)
     site.restart_worker()
-    results = [site.run_period(request=lambda worker: worker.check_allocation(allocation)) for _ in range(4)]
-    assert results[:2] == [None, None] and results[-1]
+    results = [site.run_period(request=lambda worker: worker.check_allocation(allocation)) for _ in range(2)]
+    assert results == [None, True]
     delete_state(tmp_path)
     site.numbers[700], site.numbers[701] = 701, 700
     site.restart_worker()
@@ -208,22 +181,22 @@ def test_interruption_ends_the_session_without_a_failure():
 
 
 def test_chunks_grow_while_they_are_fast_and_cover_each_row_once(monkeypatch):
-    monkeypatch.setattr(sample_keys, "MAX_FAST_CHUNK_S", 1)
-    monkeypatch.setattr(sample_keys, "time", clock := Mock(monotonic=lambda: clock.now, now=0))
+    monkeypatch.setattr(fingerprints, "MAX_FAST_CHUNK_S", 1)
+    monkeypatch.setattr(fingerprints, "time", clock := Mock(monotonic=lambda: clock.now, now=0))
     chunks = []
-    for rows in sample_keys.iterate_chunks(10_000, float("inf"), 1024):
+    for rows in fingerprints.iterate_chunks(10_000, float("inf"), 1024):
         chunks.append(rows)
         clock.now += 2 * (rows[0] > 3000)
     assert np.array_equal(np.concatenate(chunks), np.arange(10_000))
-    assert max(map(len, chunks)) == 1024 and len(chunks[-2]) == sample_keys.CHUNK_ROWS
+    assert max(map(len, chunks)) == 1024 and len(chunks[-2]) == fingerprints.CHUNK_ROWS
 
 
 @pytest.mark.parametrize("row_duration_s", [0, 1e-4])
 def test_overhead_of_the_first_chunks_does_not_make_a_dataset_slow(monkeypatch, row_duration_s):
-    monkeypatch.setattr(sample_keys, "MAX_FAST_CHUNK_S", 0.02)
-    monkeypatch.setattr(sample_keys, "time", clock := Mock(monotonic=lambda: clock.now, now=0))
-    with pytest.raises(sample_keys.SlowDatasetError) if row_duration_s else contextlib.nullcontext():
-        for rows in sample_keys.iterate_chunks(1_000_000, 40, 1024):
+    monkeypatch.setattr(fingerprints, "MAX_FAST_CHUNK_S", 0.02)
+    monkeypatch.setattr(fingerprints, "time", clock := Mock(monotonic=lambda: clock.now, now=0))
+    with pytest.raises(fingerprints.SlowDatasetError) if row_duration_s else contextlib.nullcontext():
+        for rows in fingerprints.iterate_chunks(1_000_000, 40, 1024):
             clock.now += 0.005 + len(rows) * row_duration_s
     assert clock.now < 5
 

@@ -78,7 +78,7 @@ def test_deleted_image_is_withdrawn_from_all_open_epochs(tmp_path, kind, is_miss
     check_stored_rows()
 
 
-@pytest.mark.parametrize("kind", ["module", "array", "file"])
+@pytest.mark.parametrize("kind", ["module", "list", "file"])
 def test_open_epoch_gets_no_target_from_the_table_of_another_epoch(tmp_path, kind):
     def load_dataset(_):
         store_table((images := add_numbers(load_images(tmp_path, "labels.csv"))).labels.float())

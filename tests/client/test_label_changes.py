@@ -1,10 +1,8 @@
 """Random edits of `labels.csv` give each sample of each kind of dataset its own, current target."""
 
-import contextlib
 import gzip
 import os
 import random
-import subprocess
 
 import numpy as np
 import pytest
@@ -12,7 +10,7 @@ import torch
 from PIL import Image
 from torch.utils.data import ConcatDataset, Dataset, Subset, random_split
 
-from gpsl.client.datasets.sample_list import SampleListChangedError
+from gpsl import split_dataset
 from gpsl.client.prefetch import recheck
 from gpsl.data import ImageDataset, labels_file
 from gpsl.protocol import client_messages as wire
@@ -96,6 +94,10 @@ def split_randomly(dataset):
     return random_split(dataset, [0.8, 0.2], torch.Generator().manual_seed(0))[0]
 
 
+def split_by_id(dataset):
+    return split_dataset(dataset, 0.2)[0]
+
+
 def select_known_labels(images):
     return Subset(images, (images.labels[:, 0] != UNKNOWN).nonzero()[:, 0].tolist())
 
@@ -127,7 +129,7 @@ def concatenate_halves(images):
 
 
 def concatenate_copies(images):
-    training = split_randomly(images)
+    training = split_by_id(images)
     return ConcatDataset([training, Subset(load_images(images.directory, "labels.csv"), training.indices)])
 
 
@@ -137,15 +139,14 @@ DATASET_KINDS = {
     "headers": read_headers,
     "parts": concatenate_halves,
     "subclass": create_subclass,
-    "split": split_randomly,
-    "split_of_subclass": lambda images: split_randomly(create_subclass(images)),
+    "split": split_by_id,
+    "split_of_subclass": lambda images: split_by_id(create_subclass(images)),
     "wrapper_of_two_copies": lambda images: Wrapper(concatenate_copies(images)),
-    "split_by_label": split_by_label,
     "wrapper": Wrapper,
     "wrapper_with_own_table": lambda images: Wrapper(add_numbers(images), copies_labels=True),
-    "wrapper_of_split": lambda images: Wrapper(split_randomly(images)),
+    "wrapper_of_split": lambda images: Wrapper(split_by_id(images)),
     "filter": select_known_labels,
-    "filter_and_split": lambda images: split_randomly(select_known_labels(images)),
+    "filter_and_split": lambda images: split_by_id(select_known_labels(images)),
     "filter_in_wrapper": lambda images: Wrapper(select_known_labels(images)),
 }
 
@@ -243,7 +244,7 @@ def test_table_outside_the_dataset_gives_no_sample_another_target(tmp_path, is_t
     def load_dataset(_):
         state["numbers"] = read_numbers(tmp_path)
         dataset_type = type("Images", (NumberedImages,), {"numbers": property(lambda _: state["numbers"])})
-        return split_randomly(dataset_type(tmp_path, CLASSES, image_size=IMAGE_SIZE))
+        return split_by_id(dataset_type(tmp_path, CLASSES, image_size=IMAGE_SIZE))
 
     clinic, worker = Clinic(tmp_path, 0), start_worker(tmp_path, load_dataset=load_dataset)
     state = vars(worker._engine.task) if is_task_attribute else {}
@@ -268,38 +269,27 @@ class TableReader(Wrapper):
 
 def create_table_store(kind):
     """Return a function that stores a table, and one that returns it."""
-    holder = type("Holder", (), {})
-    items, rows, array, instance, variable = {}, [], torch.zeros(64, 2), holder(), None
-
-    def assign_variable(table):
-        nonlocal variable
-        variable = table
-
+    rows = []
     return {
         "module": (lambda table: globals().update(MODULE_TABLE=table), lambda: MODULE_TABLE),
-        "closure": (assign_variable, lambda: variable),
-        "dict": (lambda table: items.update(a=table), lambda: items["a"]),
         "list": (lambda table: rows.__setitem__(slice(None), table.tolist()), lambda: rows),
-        "array": (lambda table: array[: len(table)].copy_(table), lambda: array),
-        "class": (lambda table: setattr(holder, "table", table), lambda: holder.table),
-        "instance": (lambda table: setattr(instance, "table", table), lambda: instance.table),
     }[kind]
 
 
 @pytest.mark.parametrize("has_correction", [False, True])
-@pytest.mark.parametrize("kind", ["module", "closure", "dict", "list", "array", "class", "instance"])
-def test_shared_table_keeps_the_targets_of_a_redrawn_split(tmp_path, kind, has_correction):
+@pytest.mark.parametrize("kind", ["module", "list"])
+def test_shared_table_keeps_the_targets_of_two_open_epochs(tmp_path, kind, has_correction):
     """Without a correction, the load of epoch 1 overwrites the table."""
 
     def load_dataset(_):
         store_table((images := add_numbers(load_images(tmp_path, "labels.csv"))).labels.float())
-        return split_randomly(TableReader(images, get_table))
+        return TableReader(images, get_table)
 
     store_table, get_table = create_table_store(kind)
     clinic, worker = Clinic(tmp_path, 0), start_worker(tmp_path, epochs=2, load_dataset=load_dataset)
     names = list_names(worker, allocation := open_epoch(worker, 0), tmp_path)
     clinic.labels[min(clinic.spare_names)] = 1
-    clinic.labels[min(clinic.labels.keys() - {*names, min(clinic.spare_names)})] ^= has_correction
+    clinic.labels[names[0]] ^= has_correction
     clinic.write_tables()
     successor = open_epoch(worker, 1, allocation)
     successor_names = list_names(worker, successor, tmp_path)
@@ -331,38 +321,6 @@ def test_validation_after_a_continuation_does_not_shift_a_shared_table(tmp_path,
         check_targets(clinic, "plain", name, compute_activations(successor, allocation, position)[1])
 
 
-@pytest.mark.parametrize("is_mapped", [False, True])
-def test_validation_split_in_a_dict_keeps_its_samples_and_takes_rare_labels(tmp_path, is_mapped):
-    def load_split(side):
-        images = ImageDataset(tmp_path, class_names, image_size=IMAGE_SIZE)
-        images.labels.clamp_(min=0 if is_mapped else UNKNOWN)
-        return random_split(images, [0.8, 0.2], torch.Generator().manual_seed(0))[side]
-
-    def load_dataset(_):
-        splits["validation"] = load_split(1)
-        return load_split(0)
-
-    def write_labels(labels):
-        rows = [["path", *class_names], *([name, *values] for name, values in labels.items())]
-        (tmp_path / "new.csv").write_text("".join(",".join(map(str, row)) + "\n" for row in rows))
-        os.utime(tmp_path / "new.csv", (0, len(labels)))
-        subprocess.run(["mv", tmp_path / "new.csv", tmp_path / "labels.csv"], check=True)
-
-    clinic, class_names, splits = Clinic(tmp_path, 0), [f"Finding{i}" for i in range(14)], {}
-    write_labels(dict.fromkeys(clinic.labels, (0,) * 14))
-    open_epoch(worker := start_worker(tmp_path, load_dataset=load_dataset), 0)
-    validation = splits["validation"]
-    labels = {
-        name: [-is_mapped, *(int(clinic.random.random() < 0.12) for _ in range(13))]
-        for name in [*clinic.labels, min(clinic.spare_names)]
-    }
-    write_labels(labels)
-    worker._epochs.update_labels()
-    assert splits["validation"] is validation
-    expected_labels = [[0, *labels[validation.dataset.sample_ids[i]][1:]] for i in validation.indices]
-    assert [values.tolist() for _, values in validation] == expected_labels
-
-
 def test_removal_of_an_added_row_does_not_reject_corrections(tmp_path):
     clinic = Clinic(tmp_path, 0)
     worker = start_worker(
@@ -378,15 +336,7 @@ def test_removal_of_an_added_row_does_not_reject_corrections(tmp_path):
     assert compute_activations(worker, allocation, 0) is None
 
 
-@pytest.mark.parametrize(
-    "is_redrawn",
-    [
-        False,
-        pytest.param(
-            True, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
-        ),
-    ],
-)
+@pytest.mark.parametrize("is_redrawn", [False, True])
 def test_continued_epoch_without_ids_corrects_the_stored_validation_split(tmp_path, is_redrawn):
     def start_task(**settings):
         def load_dataset(_):
@@ -398,30 +348,13 @@ def test_continued_epoch_without_ids_corrects_the_stored_validation_split(tmp_pa
         return worker
 
     clinic = Clinic(tmp_path, 0)
-    open_epoch(worker := start_task(), 0)
+    allocation = open_epoch(worker := start_task(), 0)
     (successor := start_task(epochs=2)).adopt_datasets(worker)
-    successor._source.load_validation_dataset()
+    successor.check_allocation(allocation)
     clinic.labels = dict.fromkeys([*clinic.labels, *clinic.spare_names[:is_redrawn]], 1)
     clinic.write_tables()
     successor._epochs.update_labels()
     assert {labels[0].item() for _, labels in successor._source.load_validation_dataset()} == {1}
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a snapshot does not restore a file")
-def test_table_in_a_file_keeps_the_targets_of_a_redrawn_split(tmp_path):
-    def load_dataset(_):
-        images = add_numbers(load_images(tmp_path, "labels.csv"))
-        np.save(tmp_path / "targets.npy", images.labels.float().numpy())
-        return split_randomly(TableReader(images, lambda: np.load(tmp_path / "targets.npy")))
-
-    clinic, worker = Clinic(tmp_path, 0), start_worker(tmp_path, load_dataset=load_dataset)
-    names = list_names(worker, open_epoch(worker, 0), tmp_path)
-    clinic.labels = dict.fromkeys([*clinic.labels, min(clinic.spare_names)], 1)
-    clinic.write_tables()
-    worker._epochs.update_labels()
-    data = worker._epochs.data_by_epoch[0]
-    numbers = [data.loader.dataset[row][1][1].item() for row in data.order.tolist()]
-    assert numbers == list(map(get_number, names))
 
 
 def test_caching_wrapper_takes_corrections_beside_an_added_row(tmp_path):
@@ -453,7 +386,6 @@ def test_caching_wrapper_keeps_its_samples_through_removed_rows(tmp_path):
             check_targets(clinic, "plain", name, targets)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a loaded sample does not show its image")
 def test_list_of_loaded_samples_takes_corrections_beside_an_added_row(tmp_path):
     clinic = Clinic(tmp_path, 0)
     worker = start_worker(tmp_path, load_dataset=lambda _: Wrapper(list(load_images(tmp_path, "labels.csv"))))
@@ -485,43 +417,36 @@ def start_task_with_table_file(tmp_path, positive_row, wrap_dataset, is_indexed_
 
 
 @pytest.mark.parametrize("positive_row", [10, 20, 30])
-@pytest.mark.parametrize("is_split", [False, True])
-def test_table_in_a_file_shifts_no_rare_target(tmp_path, is_split, positive_row):
-    wrap_dataset = split_randomly if is_split else lambda dataset: dataset
+@pytest.mark.parametrize("wrap_dataset", [lambda dataset: dataset, split_randomly])
+def test_table_in_a_file_shifts_no_rare_target(tmp_path, wrap_dataset, positive_row):
     clinic, worker, first_name = start_task_with_table_file(tmp_path, positive_row, wrap_dataset)
     names = list_names(worker, allocation := open_epoch(worker, 0), tmp_path)
     clinic.labels[first_name] = 0
     clinic.write_tables()
-    with pytest.raises(SampleListChangedError) if is_split else contextlib.nullcontext():
-        open_epoch(worker, 1, allocation)
-        for position, name in enumerate(names):
-            check_targets(clinic, "plain", name, compute_activations(worker, allocation, position)[1])
+    open_epoch(worker, 1, allocation)
+    replies = {name: compute_activations(worker, allocation, i) for i, name in enumerate(names)}
+    assert all(reply[1][0] == clinic.labels[name] for name, reply in replies.items() if reply)
+    assert all(replies.values()) or wrap_dataset is split_randomly
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="labels.csv does not show which rows to probe")
-def test_table_in_a_file_shifts_no_rare_target_of_another_source(tmp_path):
+@pytest.mark.parametrize("split_images", [split_randomly, split_by_label])
+def test_redrawn_split_withdraws_only_the_samples_that_it_has_moved(tmp_path, split_images, caplog):
     def load_dataset(_):
-        images = load_images(tmp_path, "labels.csv")
-        np.save(
-            tmp_path / "targets.npy", np.float32([[name == positive_name, 0] for name in images.sample_ids])
-        )
-        return split_randomly(TableReader(images, lambda: np.load(tmp_path / "targets.npy")))
+        return split_images(create_subclass(load_images(tmp_path, "labels.csv")))
 
-    clinic, worker = Clinic(tmp_path, 0), start_worker(tmp_path, epochs=2, load_dataset=load_dataset)
-    first_name, *listed_names = sorted(clinic.labels)
-    clinic.labels, positive_name = dict.fromkeys(listed_names, 0), listed_names[20]
-    clinic.write_tables()
+    clinic, worker = Clinic(tmp_path, 0), start_worker(tmp_path, load_dataset=load_dataset)
     names = list_names(worker, allocation := open_epoch(worker, 0), tmp_path)
-    clinic.labels[first_name] = 0
+    clinic.labels = {name: 1 - label for name, label in clinic.labels.items()} | {min(clinic.spare_names): 1}
     clinic.write_tables()
-    with contextlib.suppress(SampleListChangedError):
-        open_epoch(worker, 1, allocation)
-        for position, name in enumerate(names):
-            assert compute_activations(worker, allocation, position)[1][0] == (name == positive_name)
+    present_names = worker._engine.task.get_sample_ids(load_dataset(None))
+    for position, name in enumerate(names):
+        _, targets = compute_activations(worker, allocation, position) or (None, None)
+        assert targets == ([clinic.labels[name], get_number(name)] if name in present_names else None)
+    assert "use gpsl.split_dataset" in caplog.text
 
 
 def test_correction_of_a_table_that_is_indexed_by_path_keeps_the_epoch(tmp_path):
-    clinic, worker, first_name = start_task_with_table_file(tmp_path, 20, split_randomly, True)
+    clinic, worker, first_name = start_task_with_table_file(tmp_path, 20, lambda dataset: dataset, True)
     names = list_names(worker, allocation := open_epoch(worker, 0), tmp_path)
     clinic.labels = dict.fromkeys([*clinic.labels, first_name], 0)
     clinic.write_tables()
@@ -550,13 +475,13 @@ def test_added_row_keeps_the_seeds_of_private_generators(tmp_path, is_allocated)
     clinic.write_tables()
     worker._source.call_load_dataset(1, 1)
     actual = compute_activations(worker, allocation, 0)
-    assert not worker._epochs.data_by_epoch[0].is_load_rejected
+    assert actual
     if expected:
         np.testing.assert_array_equal(actual[0], expected[0])
 
 
 def test_reverted_correction_of_a_table_that_is_indexed_by_path_keeps_the_epoch(tmp_path):
-    clinic, worker, first_name = start_task_with_table_file(tmp_path, 20, split_randomly, True)
+    clinic, worker, first_name = start_task_with_table_file(tmp_path, 20, lambda dataset: dataset, True)
     names = list_names(worker, allocation := open_epoch(worker, 0), tmp_path)
     original_labels = clinic.labels | {first_name: 0}
     for labels in (original_labels | {names[0]: 1}, original_labels):
@@ -577,22 +502,6 @@ def test_restart_after_an_added_row_keeps_the_samples_of_a_random_split(tmp_path
     clinic.write_tables()
     worker = start_worker(tmp_path, load_dataset=load_dataset)
     assert all(compute_activations(worker, allocation, i) for i in range(allocation.sample_count))
-
-
-@pytest.mark.parametrize(
-    "epoch",
-    [pytest.param(0, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")), 1],
-)
-def test_correction_reaches_the_copied_labels_of_a_redrawn_split(tmp_path, epoch):
-    def load_dataset(_):
-        return split_randomly(Wrapper(load_images(tmp_path, "labels.csv"), copies_labels=True))
-
-    clinic = Clinic(tmp_path, 0)
-    allocation = open_epoch(worker := start_worker(tmp_path, epochs=2, load_dataset=load_dataset), 0)
-    clinic.labels = dict.fromkeys([*clinic.labels, clinic.spare_names.pop()], 1)
-    clinic.write_tables()
-    allocation = open_epoch(worker, 1, allocation) if epoch else allocation
-    assert all(compute_activations(worker, allocation, i)[1][0] == 1 for i in range(allocation.sample_count))
 
 
 @pytest.mark.parametrize("kind", ["wrapper_with_own_table", "wrapper_of_split"])

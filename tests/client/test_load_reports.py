@@ -11,13 +11,13 @@ import pytest
 
 from gpsl.client.connection import load_reporter, runner
 from gpsl.client.connection.load_reporter import LoadReporter, LoadTimer
-from gpsl.client.datasets import content_probes, sample_keys, sample_search
+from gpsl.client.datasets import fingerprints, input_scale
 from gpsl.protocol import client_messages as wire
 from gpsl.protocol.validation_skips import describe_skips
 from gpsl.replica.coordinator.membership.timeouts import MAX_LOAD_TIMEOUTS, MIN_LOAD_LIMIT_S, ClientTimers
 from gpsl.settings import RunSettings
-from tests.client.test_order_probes import SlowSamples
 from tests.client.test_sample_identity import open_epoch, request_rows
+from tests.client.test_slow_datasets import SlowSamples
 from tests.client.test_worker import start_worker
 
 LEADER, FOLLOWER, UNREACHABLE, SILENT, SESSION = range(5)
@@ -73,25 +73,14 @@ def test_runner_passes_its_workers_loads_to_the_reporter(monkeypatch):
     )
 
 
-@pytest.mark.parametrize(
-    ("is_continued", "row_count"),
-    [
-        (False, 4000),
-        (True, 4000),
-        pytest.param(
-            False,
-            10_000,
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="over 6 timeouts"),
-        ),
-    ],
-)
-def test_search_for_boundary_samples_is_reported_and_not_repeated(
-    tmp_path, monkeypatch, is_continued, row_count
-):
+@pytest.mark.parametrize("is_continued", [False, True])
+def test_pass_over_all_samples_is_reported_and_not_repeated(tmp_path, monkeypatch, is_continued):
+    row_count = 2000
+
     def load_dataset(client):
         return SlowSamples(random.Random(len(allocations)).sample(range(row_count), row_count))
 
-    for module in (content_probes, sample_keys, sample_search):
+    for module in (fingerprints, input_scale):
         monkeypatch.setattr(module, "time", Mock(monotonic=lambda: SlowSamples.elapsed_s))
     allocations, durations = [], []
     worker = start_worker(tmp_path, 2, load_dataset=load_dataset)
@@ -117,7 +106,7 @@ class BlockedHost:
     """
 
     def __init__(self, monkeypatch, timeout_s):
-        for module in (content_probes, load_reporter, sample_keys, sample_search):
+        for module in (fingerprints, input_scale, load_reporter):
             monkeypatch.setattr(module, "time", SimpleNamespace(monotonic=lambda: SlowSamples.elapsed_s))
         self.timeout_s, self.timed_out_clients, self.report_count = timeout_s, set(), 0
         self._leader_time, self._timers = SlowSamples.elapsed_s, ClientTimers(SlowSamples.elapsed_s)
@@ -147,7 +136,7 @@ class BlockedHost:
 @pytest.mark.parametrize(("timeout_s", "row_count"), [(20, 192), (300, 512)])
 def test_listing_of_inputs_times_out_no_client_of_the_process(tmp_path, monkeypatch, timeout_s, row_count):
     # The labels of `SlowSamples` are 0, and an unreported probe of 64 labels would take 12.8 s.
-    monkeypatch.setattr(content_probes, "MIN_LABEL_PROBE_COUNT", 0)
+    monkeypatch.setattr(input_scale, "MIN_LABEL_PROBE_COUNT", 0)
     host = BlockedHost(monkeypatch, timeout_s)
     worker = start_worker(
         tmp_path,

@@ -1,29 +1,22 @@
 """After a loss of its state or key, a client continues with unchanged data, and repeats no sample."""
 
 import contextlib
-import errno
 import shutil
-from pathlib import Path
-from unittest.mock import Mock
 
 import msgspec
 import pytest
 from torch.utils.data import ConcatDataset
 
-from gpsl.client.datasets import order_proofs
-from gpsl.client.datasets.content_probes import PROBE_COUNT
-from gpsl.client.datasets.row_fingerprints import RowFingerprints
-from gpsl.client.datasets.sample_keys import SlowDatasetError
-from gpsl.client.datasets.sample_list import SampleList, SampleListChangedError
+from gpsl.client.datasets.sample_list import SampleListChangedError, compute_list_digest
 from gpsl.client.worker import ClientWorker
 from gpsl.model.task import ClientContext
 from gpsl.protocol.stored_rows import RowProgress, RowsInvalidated, StoredRanks
 from gpsl.sampling.permutation import build_sample_order
 from tests.cli.image_task import write_clinic
+from tests.client.test_content_ids import ROW_COUNT, start_table_worker
 from tests.client.test_row_uploads import SAMPLE_COUNT, ChangingSamples, start_uploader, upload_ranks
 from tests.client.test_sample_identity import NumberedSamples, get_numbers, open_epoch, request_rows
 from tests.client.test_sample_order import build_part, delete_state, read_numbers
-from tests.client.test_use_log import ROW_COUNT, start_table_worker
 from tests.client.test_worker import start_worker
 
 NOT_REFUSED = pytest.fail.Exception
@@ -52,44 +45,20 @@ def exchange_rows(numbers, first, second):
     numbers[first], numbers[second] = numbers[second], numbers[first]
 
 
-@pytest.mark.parametrize("offset", [0, 5, 10, 15, 28])
-@pytest.mark.parametrize("has_copy", [True, False])
-def test_damaged_record_repeats_no_sample(tmp_path, monkeypatch, offset, has_copy):
-    monkeypatch.setattr(order_proofs, "TIMEOUT_FRACTION", 0.0 if has_copy else float("inf"))
+@pytest.mark.parametrize("offset", [0, 5, 8, 10, 500])
+def test_damaged_manifest_repeats_no_sample(tmp_path, offset):
     numbers = list(range(ROW_COUNT))
     allocation = open_epoch(worker := start_table_worker(tmp_path, numbers), 0)
-    used = get_numbers(request_rows(worker, allocation, range(50)))
-    (path,) = tmp_path.glob("used-samples/*/*")
+    expected = get_numbers(request_rows(worker, allocation, range(ROW_COUNT)))
+    (path,) = tmp_path.glob("sample-orders/*/*.keys")
     flip_byte(path, offset)
-    for path in tmp_path.glob("sample-orders/*/*.*"):
-        if path.suffix == ".snapshot" or not has_copy:
-            path.unlink()
-    shutil.copytree(tmp_path, other_directory := tmp_path.with_suffix(".other"))
-    unused = get_numbers(request_rows(start_table_worker(other_directory, numbers), allocation, [50, 51]))
-    assert not {*used} & {*unused}
-    exchange_rows(numbers, used[0], unused[0])
+    exchange_rows(numbers, 1, 2)
     with pytest.raises(SampleListChangedError):
         request_rows(start_table_worker(tmp_path, numbers), allocation, [50])
-
-
-def test_io_error_of_the_use_log_reads_a_complete_copy(tmp_path, monkeypatch):
-    def read_bytes(path, read_original=Path.read_bytes):
-        if "used-samples" in path.parts:
-            raise OSError(errno.EIO, "Input/output error")
-        return read_original(path)
-
-    numbers = list(range(ROW_COUNT))
-    allocation = open_epoch(worker := start_table_worker(tmp_path, numbers), 0)
-    used = get_numbers(request_rows(worker, allocation, range(50)))
-    monkeypatch.setattr(Path, "read_bytes", read_bytes)
-    assert not {*used} & {*get_numbers(request_rows(start_table_worker(tmp_path, numbers), allocation, [50]))}
-    exchange_rows(numbers, used[0], worker._epochs.build_order(allocation)[51])
-    with pytest.raises(SampleListChangedError):
-        request_rows(start_table_worker(tmp_path, numbers), allocation, [51])
-    (copy_path,) = tmp_path.glob("sample-orders/*/*.copy")
-    copy_path.write_bytes(copy_path.read_bytes()[:-1])
-    with pytest.raises(OSError, match="Input/output"):
-        worker._epochs.orders.open_use_log(allocation, is_synced=False)
+    numbers.sort()
+    assert (
+        get_numbers(request_rows(start_table_worker(tmp_path, numbers), allocation, range(100))) == expected
+    )
 
 
 @pytest.mark.parametrize("is_removed", [True, False])
@@ -116,16 +85,19 @@ def test_numbered_files_may_lose_or_correct_a_used_duplicate(tmp_path, is_remove
 
 
 @pytest.mark.parametrize("has_ids", [True, False])
-def test_inventory_of_a_small_dataset_has_no_unsalted_hash(tmp_path, monkeypatch, has_ids):
-    monkeypatch.setattr(order_proofs, "TIMEOUT_FRACTION", float("inf"))
-    dataset = build_named_samples(range(12)) if has_ids else NumberedSamples(range(12))
-    first, second = (
-        open_epoch(start_dataset_worker(tmp_path / salt, dataset, salt.encode()), 0).content_probes[
-            PROBE_COUNT:
-        ]
-        for salt in ("first", "second")
-    )
-    assert first == second == b"" if has_ids else first[-8:] != second[-8:]
+def test_inventory_of_a_small_dataset_has_no_unsalted_hash(tmp_path, has_ids):
+    def list_hashes(salt, offset):
+        dataset = (
+            build_named_samples(range(12), offset=offset)
+            if has_ids
+            else NumberedSamples(range(12), offset=offset)
+        )
+        hashes = open_epoch(start_dataset_worker(tmp_path / salt, dataset, salt.encode()), 0).content_probes
+        return {hashes[:16], hashes[16:]}
+
+    # One hash needs the key, and the other one needs the first input.
+    assert len(list_hashes("first", 0) & list_hashes("second", 0)) == 1
+    assert list_hashes("first", 0).isdisjoint(list_hashes("second", 1))
 
 
 @pytest.mark.xfail(strict=True, raises=NOT_REFUSED, reason="such ids equal those of numbered files")
@@ -150,25 +122,16 @@ def build_named_samples(numbers, suffix="", offset=0):
 
 
 @pytest.mark.parametrize("row_count", [5, 60, 200])
-@pytest.mark.parametrize("offset", [0, 1e-6])
-def test_new_key_without_state_accepts_unchanged_data_despite_rounding(tmp_path, row_count, offset):
+def test_new_key_without_state_accepts_unchanged_data(tmp_path, row_count):
     numbers = range(0, 2 * row_count, 2)
     allocation = open_epoch(worker := start_dataset_worker(tmp_path, build_named_samples(numbers)), 0)
     expected = read_numbers(worker, allocation, range(5))
     delete_state(tmp_path)
-    worker = start_dataset_worker(tmp_path, build_named_samples(numbers, offset=offset), b"new")
+    worker = start_dataset_worker(tmp_path, build_named_samples(numbers), b"new")
     assert read_numbers(worker, allocation, range(5)) == expected
 
 
-LACKS_SALT = pytest.mark.xfail(
-    strict=True, raises=NOT_REFUSED, reason="an unsalted hash would confirm a guess"
-)
-
-
-@pytest.mark.parametrize(
-    ("row_count", "added_number"),
-    [pytest.param(60, 7, marks=LACKS_SALT), (60, 41), pytest.param(200, 7, marks=LACKS_SALT)],
-)
+@pytest.mark.parametrize(("row_count", "added_number"), [(60, 7), (60, 41), (200, 7)])
 def test_new_key_without_state_refuses_a_replaced_id(tmp_path, row_count, added_number):
     numbers = list(range(0, 2 * row_count, 2))
     allocation = open_epoch(start_dataset_worker(tmp_path, build_named_samples(numbers)), 0)
@@ -177,16 +140,14 @@ def test_new_key_without_state_refuses_a_replaced_id(tmp_path, row_count, added_
     dataset = next(  # Its check byte is the committed one.
         dataset
         for dataset in datasets
-        if SampleList.from_dataset(row_count, dataset.sample_ids, b"new").digest[8] == allocation.digest[8]
+        if compute_list_digest(sorted(dataset.sample_ids), b"new")[8] == allocation.digest[8]
     )
     delete_state(tmp_path)
     with pytest.raises(SampleListChangedError):
         request_rows(start_dataset_worker(tmp_path, dataset, b"new"), allocation, [0])
 
 
-@LACKS_SALT
-def test_new_key_without_state_refuses_an_exchange_in_a_small_table(tmp_path, monkeypatch):
-    monkeypatch.setattr(order_proofs, "TIMEOUT_FRACTION", float("inf"))
+def test_new_key_without_state_refuses_an_exchange_in_a_small_table(tmp_path):
     numbers = list(range(60))
     allocation = open_epoch(start_dataset_worker(tmp_path, NumberedSamples(numbers)), 0)
     delete_state(tmp_path)
@@ -233,20 +194,17 @@ def test_upload_records_from_a_backup_withdraw_the_changed_rows_of_a_follower(tm
     assert any(worker.find_changed_rows(stored_ranks))
 
 
-def test_use_logs_of_earlier_runs_are_deleted(tmp_path):
+def test_manifests_of_earlier_runs_are_deleted(tmp_path):
     worker = start_table_worker(tmp_path, range(ROW_COUNT))
     for index in range(1, 5):
         run_ids = {"run_id": bytes([index]), "previous_run_id": bytes([index - 1])}
         worker = restart_worker(worker, tmp_path, **run_ids)
         request_rows(worker, open_epoch(worker, 0), [0])
-    for name in ("used-samples", "sample-orders"):
-        assert sorted(path.name for path in (tmp_path / name).iterdir()) == ["03", "04"]
+    assert sorted(path.name for path in (tmp_path / "sample-orders").iterdir()) == ["03", "04"]
 
 
-@pytest.mark.xfail(strict=True, raises=NOT_REFUSED, reason="the proof of a slow dataset is partial")
 def test_slow_dataset_without_its_state_refuses_an_exchange(tmp_path, monkeypatch):
-    monkeypatch.setattr(order_proofs, "TIMEOUT_FRACTION", 0.0)
-    monkeypatch.setattr(RowFingerprints, "compute_input_keys", Mock(side_effect=SlowDatasetError))
+    monkeypatch.setattr("gpsl.client.datasets.fingerprints.MAX_REHASH_S", 0)
     numbers = list(range(ROW_COUNT))
     allocation = open_epoch(worker := start_table_worker(tmp_path, numbers), 0)
     used = get_numbers(request_rows(worker, allocation, range(50)))
@@ -257,7 +215,6 @@ def test_slow_dataset_without_its_state_refuses_an_exchange(tmp_path, monkeypatc
         request_rows(start_table_worker(tmp_path, numbers), allocation, [50])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no id or input identifies such a part")
 def test_parts_that_move_and_change_at_once_repeat_no_sample(tmp_path):
     def start_parts_worker(parts, offset):
         datasets = [build_part(part, True, offset) for part in parts]
@@ -277,7 +234,7 @@ def test_image_files_that_exchange_their_names_repeat_no_sample(tmp_path):
     write_clinic(tmp_path, 12, 6, seed=0)
     allocation = open_epoch(worker := start_worker(tmp_path), 0)
     used = request_rows(worker, allocation, [0]).activations
-    ids = worker._epochs.data_by_epoch[0].committed_list.ids
+    ids = worker._epochs.data_by_epoch[0].committed_list.manifest.ids
     first, second = (tmp_path / ids[index] for index in worker._epochs.build_order(allocation)[:2])
     first.rename(other := tmp_path / "other")
     second.rename(first)

@@ -82,7 +82,9 @@ def test_rows_of_every_lost_sample_list_are_withdrawn_before_the_departure(tmp_p
     allocations = [upload_epoch(worker, epoch)[0] for epoch in range(2)]
     stored_ranks, reports = [StoredRanks(allocation, [(0, 40)], 0) for allocation in allocations], []
     with pytest.raises(SampleListChangedError):
-        for report in start_uploader(tmp_path, NumberedSamples(range(35))).find_changed_rows(stored_ranks):
+        for report in start_uploader(tmp_path, NumberedSamples(range(50, 90))).find_changed_rows(
+            stored_ranks
+        ):
             reports.append((report.epoch, report.ranges))
     assert reports == [(0, [(0, 40)]), (1, [(0, 40)])]
 
@@ -189,8 +191,7 @@ def test_dataset_without_ids_may_grow_while_its_earlier_epochs_are_stored(tmp_pa
     for epoch in range(1, 4):
         later, _ = upload_epoch(worker, epoch, later)
     assert list_changed_ranges(worker, first) == []
-    with pytest.raises(SampleListChangedError):
-        list_changed_ranges(start_growing_worker(), first)
+    assert list_changed_ranges(start_growing_worker(), first) == []
 
 
 @pytest.mark.parametrize("change", ["file", "image", "label", "row"])

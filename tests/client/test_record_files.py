@@ -10,8 +10,8 @@ import pytest
 from gpsl.audit.sample_lookup import find_sample_uses
 from gpsl.client.records import RecordWriter, read_sample_records
 from gpsl.protocol.stored_rows import RowProgress
+from tests.client.test_content_ids import ROW_COUNT
 from tests.client.test_sample_identity import NumberedSamples, get_numbers, open_epoch, request_rows
-from tests.client.test_use_log import ROW_COUNT
 from tests.client.test_worker import create_work, finish_job, start_worker
 
 
@@ -87,8 +87,8 @@ def test_progress_record_is_synced(tmp_path, monkeypatch):
     assert (worker._run_directory / "progress-000000").stat().st_ino in synced_inodes
 
 
-def test_power_loss_keeps_the_use_log_of_data_without_ids(tmp_path, monkeypatch):
-    """Without the log or its order record, a correction of an unused sample would end the client's epoch."""
+def test_power_loss_keeps_the_manifest_of_data_without_ids(tmp_path, monkeypatch):
+    """Without the manifest, a correction of an unused sample would end the client's epoch."""
     synced_inodes, durable_paths = set(), set()
 
     def record_sync(descriptor):
@@ -107,7 +107,7 @@ def test_power_loss_keeps_the_use_log_of_data_without_ids(tmp_path, monkeypatch)
     allocation = open_epoch(worker := start_table_worker(), 0)
     request_rows(worker, allocation, [0])
     order = worker._epochs.build_order(allocation).tolist()
-    for path in [*tmp_path.glob("sample-orders/*/*"), *tmp_path.glob("used-samples/*/*")]:
+    for path in list(tmp_path.glob("sample-orders/*/*")):
         if path.stat().st_ino not in synced_inodes or {path, *path.parents[:2]} - durable_paths:
             path.unlink()
     numbers[order[-1]] = ROW_COUNT

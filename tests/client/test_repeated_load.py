@@ -4,8 +4,7 @@ import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-import torch
-from torch.utils.data import Subset, random_split
+from torch.utils.data import Subset
 
 from gpsl.data import labels_file
 from gpsl.protocol import client_messages as wire
@@ -18,7 +17,7 @@ def open_source(tmp_path, monkeypatch, load_dataset):
     monkeypatch.setattr(labels_file, "MIN_UPDATE_INTERVAL_S", 0.0)
     source = start_worker(tmp_path, load_dataset=load_dataset)._source
     source.load_training_dataset(0)
-    return source, source.bind_load(0)
+    return source, lambda: source.call_load_dataset(0, 0)[0]
 
 
 @pytest.mark.parametrize("has_other_rows", [False, True])
@@ -51,47 +50,6 @@ def test_load_that_reads_every_sample_survives_a_removed_row(tmp_path, monkeypat
     replace_labels(tmp_path, rows[1:])
     labels_file.allow_label_updates()
     assert len(repeat_load()) == len(rows) - 1
-
-
-def test_rejected_correction_leaves_the_task_with_its_former_split(tmp_path, monkeypatch):
-    def load_dataset(_):
-        dataset = load_images(tmp_path, "labels.csv")
-        order = dataset.labels[:, 0].argsort(stable=True).tolist()
-        worker._engine.task.validation = Subset(load_images(tmp_path, "labels.csv"), order[:4])
-        validation_rows.append(order[:4])
-        loaded_splits.add(tuple(order[:4]))  # A snapshot does not restore a set.
-        return Subset(dataset, order[4:])
-
-    monkeypatch.setattr(labels_file, "MIN_UPDATE_INTERVAL_S", 0.0)
-    rows, validation_rows, loaded_splits = write_clinic(tmp_path, 12, 6, seed=0), [], set()
-    open_epoch(worker := start_worker(tmp_path, load_dataset=load_dataset), 0)
-    expected_rows = validation_rows[0]
-    replace_labels(tmp_path, [[name, 1 - first, second] for name, first, second in rows])
-    worker._epochs.update_labels()
-    assert len(loaded_splits) == 2
-    assert worker._engine.task.validation.indices == validation_rows[-1] == expected_rows
-
-
-@pytest.mark.parametrize("reads_own_file", [False, True])
-def test_stored_validation_split_keeps_its_samples_and_takes_corrections(
-    tmp_path, monkeypatch, reads_own_file
-):
-    def load_dataset(_):
-        dataset = load_images(tmp_path, "labels.csv")
-        training, validation = random_split(dataset, [0.5, 0.5], torch.Generator().manual_seed(0))
-        dataset = load_images(tmp_path, "labels.csv") if reads_own_file else dataset
-        worker._engine.task.validation = Subset(dataset, validation.indices)
-        return training
-
-    monkeypatch.setattr(labels_file, "MIN_UPDATE_INTERVAL_S", 0.0)
-    rows = write_clinic(tmp_path, 12, 6, seed=0)
-    replace_labels(tmp_path, [[name, 1, 1] for name, *_ in rows[1:]])
-    open_epoch(worker := start_worker(tmp_path, load_dataset=load_dataset), 0)
-    expected_inputs = [image.tolist() for image, _ in worker._engine.task.validation]
-    replace_labels(tmp_path, [[name, 0, 1] for name, *_ in rows])
-    worker._epochs.update_labels()
-    samples = [(image.tolist(), labels.tolist()) for image, labels in worker._engine.task.validation]
-    assert samples == [(image, [0, 1]) for image in expected_inputs]
 
 
 def test_version_of_a_sample_changes_with_its_label(tmp_path):

@@ -8,7 +8,6 @@ import pytest
 import torch
 from msgspec.structs import replace
 
-from gpsl.client.datasets.sample_list import SampleListChangedError
 from gpsl.client.datasets.sample_loader import SampleModifiedError
 from gpsl.client.prefetch import row_uploader
 from gpsl.client.records import find_other_served_run
@@ -205,9 +204,12 @@ def test_moved_sample_without_an_id_is_not_uploaded_again(tmp_path, has_backward
     later = allocation
     for epoch in range(1, 5):
         upload_ranks(worker, later := open_epoch(worker, epoch, later), range(1))
+    expected = upload_ranks(worker, allocation, range(50, 51))[0].labels
     numbers[indices[0]], numbers[indices[50]] = numbers[indices[50]], numbers[indices[0]]
-    with pytest.raises(SampleListChangedError, match="would be used twice"):
-        upload_ranks(start_uploader(tmp_path, dataset), replace(allocation, excluded=(7,)), range(50, 51))
+    (part,) = upload_ranks(
+        start_uploader(tmp_path, dataset), replace(allocation, excluded=(7,)), range(50, 51)
+    )
+    assert part.labels == expected
 
 
 @pytest.mark.parametrize(("ranks", "part_rows"), [(range(99, 101), 1), (range(0), 1), (range(5), 0)])

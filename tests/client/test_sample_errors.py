@@ -9,7 +9,6 @@ import pytest
 import torch
 
 from gpsl.client.checks.model_check import check_sample_independence
-from gpsl.client.datasets.content_probes import _project_inputs, is_other_content
 from gpsl.client.datasets.sample_errors import find_host_error, iterate_causes, measure_burst
 from gpsl.client.passes.inputs import measure_magnitude
 from gpsl.errors import TaskError
@@ -93,18 +92,6 @@ def test_integer_pixels_have_a_magnitude_unless_floats_accompany_them(dtype, exp
     values = torch.tensor([3, 200], dtype=dtype)
     assert measure_magnitude(values) == expected
     assert measure_magnitude([values, torch.tensor([2.0])]) == 2
-
-
-def test_content_probes_ignore_rounding_and_tell_similar_images_apart():
-    def probe(images):
-        return np.array([_project_inputs(image) for image in images], np.int8).tobytes()
-
-    generator = torch.Generator().manual_seed(0)
-    anatomy = torch.rand(64, 64, generator=generator)
-    for _ in range(50):
-        first, second = anatomy + 0.5 * torch.rand(2, 8, 64, 64, generator=generator)
-        assert not is_other_content(probe(first), probe(first.half()))
-        assert is_other_content(probe(first), probe(second))
 
 
 def test_mixing_is_found_beside_a_string_input():

@@ -9,7 +9,7 @@ import pytest
 import torch
 from torch.utils.data import ConcatDataset, Dataset, Subset, random_split
 
-from gpsl.client.datasets.boundary_samples import BORROWED_SAMPLES_DIRECTORY_NAME
+from gpsl.client.datasets.manifest_store import MANIFESTS_DIRECTORY_NAME
 from gpsl.errors import DataError
 from gpsl.ledger.commands import Allocation
 from gpsl.protocol import client_messages as wire
@@ -212,11 +212,11 @@ def test_restarted_client_finds_its_borrowed_samples_in_changed_data(tmp_path, n
     assert find_borrowed_numbers(tmp_path, allocation, numbers) == borrowed.intersection(numbers)
 
 
-def test_client_without_fingerprints_continues_only_with_appended_samples(tmp_path):
+def test_client_without_its_manifest_continues_only_with_appended_samples(tmp_path):
     allocation, borrowed = finish_run(tmp_path)
-    shutil.rmtree(tmp_path / BORROWED_SAMPLES_DIRECTORY_NAME)
+    shutil.rmtree(tmp_path / MANIFESTS_DIRECTORY_NAME)
     assert find_borrowed_numbers(tmp_path, allocation, range(120)) == borrowed
-    with pytest.raises(DataError, match="changed their order"):
+    with pytest.raises(DataError, match="cannot identify"):
         find_borrowed_numbers(tmp_path, allocation, [*range(70), -1, *range(70, 100)])
 
 
@@ -234,7 +234,7 @@ def test_continued_epoch_with_ids_does_not_depend_on_the_epochs_that_were_upload
     assert read_activations(0) == read_activations(2)
 
 
-def test_return_and_continuation_keep_the_loaded_dataset(tmp_path):
+def test_return_and_continuation_keep_the_committed_samples_of_grown_data(tmp_path):
     numbers = list(range(50))
     worker = start_worker(tmp_path, load_dataset=lambda _: NumberedSamples(numbers))
     allocation = open_epoch(worker, 0)

@@ -4,21 +4,17 @@ import errno
 import itertools
 import random
 import shutil
-from unittest.mock import Mock
 
-import numpy as np
 import pytest
 import torch
 from msgspec.structs import replace
 from torch.utils.data import ConcatDataset, Subset
 
 from gpsl import split_dataset
-from gpsl.client.datasets import order_proofs
-from gpsl.client.datasets.row_fingerprints import RowFingerprints
 from gpsl.client.datasets.row_reader import RowReader
-from gpsl.client.datasets.sample_keys import SlowDatasetError
 from gpsl.client.datasets.sample_list import SampleListChangedError
 from gpsl.errors import DataError
+from tests.client.test_content_ids import ROW_COUNT, start_table_worker
 from tests.client.test_sample_identity import (
     Augmented,
     NumberedSamples,
@@ -26,7 +22,6 @@ from tests.client.test_sample_identity import (
     open_epoch,
     request_rows,
 )
-from tests.client.test_use_log import ROW_COUNT, start_table_worker, use_half_of_an_epoch
 from tests.client.test_worker import start_worker
 
 PART_SIZES = {0: 40, 1: 12, 2: 12, 3: 20, 4: 12}
@@ -65,34 +60,7 @@ def test_positions_keep_their_samples_when_parts_are_reordered_inserted_or_remov
     expected = read_numbers(worker, allocation, range(allocation.sample_count))
     parts = generator.sample([0, *generator.sample([1, 2, 3, 4], 3)], 4)
     actual = read_numbers(start_parts_worker(tmp_path, parts, **options), allocation, range(len(expected)))
-    if {1, 2} <= {*parts} or not options["has_shared_ids"]:
-        assert actual == [number if number // 100 in parts else None for number in expected]
-    else:  # A new part with the ids of a removed one replaces its images.
-        assert all(new == old for old, new in zip(expected, actual, strict=True) if old // 100 in parts)
-        assert len({*actual} - {None}) == len(actual) - actual.count(None)
-
-
-@pytest.mark.parametrize("parts", [[0, 2, 1], [0, 4, 1, 2]])
-def test_moved_parts_are_recognized_although_each_has_a_private_generator(tmp_path, parts):
-    class RandomBrightness(Augmented):
-        def __init__(self, part):
-            super().__init__(build_part(part, True), 0)
-            self.generator, self.sample_ids = np.random.default_rng(), self.subset.sample_ids
-
-        def __getitem__(self, index):
-            inputs, label = self.subset[index]
-            return inputs * self.generator.uniform(0.9, 1.1), label
-
-    def start_augmented_worker(parts):
-        return start_worker(
-            tmp_path,
-            load_dataset=lambda _: ConcatDataset(map(RandomBrightness, parts)),
-            load_validation_dataset=lambda _: None,
-        )
-
-    allocation = open_epoch(worker := start_augmented_worker([0, 1, 2]), 0)
-    expected = read_numbers(worker, allocation, range(64))
-    assert read_numbers(start_augmented_worker(parts), allocation, range(64)) == expected
+    assert actual == [number if number // 100 in parts else None for number in expected]
 
 
 def test_removed_part_is_missing_although_the_next_one_has_its_ids(tmp_path):
@@ -121,7 +89,7 @@ def test_boundary_samples_are_excluded_under_their_new_ids(tmp_path, new_parts, 
     allocation = open_epoch(worker, int(not is_continued), previous, positions)
     data = worker._epochs.data_by_epoch[allocation.epoch]
     rows = data.current_list.get_rows(torch.tensor(allocation.excluded).numpy())
-    assert sorted(data.dataset[row][1] for row in rows) == sorted(expected)
+    assert sorted(data.loader.dataset[row][1] for row in rows) == sorted(expected)
 
 
 @pytest.mark.parametrize("is_reordered", [False, True])
@@ -138,17 +106,10 @@ def test_client_without_its_state_continues_only_with_parts_in_the_same_order(tm
         assert read_numbers(start_parts_worker(tmp_path, [0, 2, 1]), allocation, range(64)) == expected
 
 
-@pytest.mark.parametrize("uses_fingerprints", [False, True])
 @pytest.mark.parametrize("seed", range(8))
-def test_client_without_its_state_refuses_any_exchange_of_two_rows(
-    tmp_path, monkeypatch, seed, uses_fingerprints
-):
-    if not uses_fingerprints:
-        monkeypatch.setattr(RowFingerprints, "compute_input_keys", Mock(side_effect=SlowDatasetError))
-    monkeypatch.setattr(order_proofs, "MAX_DURATION_S", float("inf"))
-    monkeypatch.setattr(order_proofs, "TIMEOUT_FRACTION", float("inf"))
+def test_client_without_its_state_refuses_any_exchange_of_two_rows(tmp_path, seed):
     generator, numbers = random.Random(seed), list(range(ROW_COUNT - 30 * (seed % 2)))
-    options = {"id_prefix": generator.choice([None, "row-"]), "noise": generator.randrange(2)}
+    options = {"noise": generator.randrange(2)}
     allocation = open_epoch(worker := start_table_worker(tmp_path, numbers, **options), 0)
     used = get_numbers(request_rows(worker, allocation, range(30)))
     delete_state(tmp_path)
@@ -159,15 +120,15 @@ def test_client_without_its_state_refuses_any_exchange_of_two_rows(
     first, second = used[0], min(set(numbers) - set(used))
     position = worker._epochs.build_order(allocation).tolist().index(second)
     numbers[first], numbers[second] = second, first
-    with pytest.raises(SampleListChangedError):  # The rebuilt use log has the first one.
-        request_rows(start_table_worker(tmp_path, numbers, **options), allocation, [position])
+    worker = start_table_worker(tmp_path, numbers, **options)  # The last one has saved the manifest again.
+    assert get_numbers(request_rows(worker, allocation, [position])) == [second]
     delete_state(tmp_path)
     with pytest.raises(SampleListChangedError):
         request_rows(start_table_worker(tmp_path, numbers, **options), allocation, [60])
 
 
 @pytest.mark.parametrize("offset", [1, float("nan")])
-def test_changed_sample_is_accepted_after_the_use_log_was_rebuilt(tmp_path, offset):
+def test_changed_sample_is_accepted_after_the_manifest_was_rebuilt(tmp_path, offset):
     samples = [NumberedSamples(range(ROW_COUNT))[row] for row in range(ROW_COUNT)]
     methods = {"load_dataset": lambda _: samples, "load_validation_dataset": lambda _: None}
     allocation = open_epoch(worker := start_worker(tmp_path, **methods), 0)
@@ -180,17 +141,9 @@ def test_changed_sample_is_accepted_after_the_use_log_was_rebuilt(tmp_path, offs
     assert read_numbers(start_worker(tmp_path, **methods), allocation, range(ROW_COUNT)) == expected
 
 
-@pytest.mark.parametrize("uses_fingerprints", [False, True])
-def test_transient_read_errors_neither_abort_nor_change_a_pass_over_all_rows(
-    tmp_path, monkeypatch, uses_fingerprints
-):
-    if not uses_fingerprints:
-        monkeypatch.setattr(RowFingerprints, "compute_input_keys", Mock(side_effect=SlowDatasetError))
-    monkeypatch.setattr(order_proofs, "MAX_DURATION_S", float("inf"))
-    monkeypatch.setattr(order_proofs, "TIMEOUT_FRACTION", float("inf"))
-
+def test_transient_read_errors_neither_abort_nor_change_a_pass_over_all_rows(tmp_path, monkeypatch):
     def load_rows(reader, rows, *keys):
-        if keys in {("order proof",), ("fingerprint",), ("key",)} and len(rows) > 1 and next(failures):
+        if keys == ("fingerprint",) and len(rows) > 1 and next(failures):
             raise OSError(errno.ETIMEDOUT, "Connection timed out")
         return original_load_rows(reader, rows, *keys)
 
@@ -201,7 +154,6 @@ def test_transient_read_errors_neither_abort_nor_change_a_pass_over_all_rows(
     failures = itertools.cycle([True, True, False])
     allocation = open_epoch(start_table_worker(tmp_path, numbers), 0)
     assert allocation.content_probes == expected
-    assert order_proofs.decode_proof(allocation).uses_fingerprints == uses_fingerprints
     delete_state(tmp_path)
     assert len(get_numbers(request_rows(start_table_worker(tmp_path, numbers), allocation, [0]))) == 1
     delete_state(tmp_path)
@@ -210,23 +162,15 @@ def test_transient_read_errors_neither_abort_nor_change_a_pass_over_all_rows(
         open_epoch(start_table_worker(tmp_path, numbers), 0)
 
 
-def test_lost_use_log_is_not_taken_for_an_empty_one(tmp_path):
-    allocation, numbers = use_half_of_an_epoch(tmp_path)
-    shutil.rmtree(tmp_path / "used-samples")
-    with pytest.raises(SampleListChangedError):
-        request_rows(start_table_worker(tmp_path, numbers), allocation, [50])
-
-
-def test_allocation_without_a_proof_needs_all_of_its_content_probes(tmp_path):
+def test_epoch_that_0_6_0_has_opened_continues_in_the_order_of_its_dataset(tmp_path):
     numbers = list(range(ROW_COUNT))
-    allocation = open_epoch(start_table_worker(tmp_path, numbers), 0)
-    allocation = replace(allocation, content_probes=allocation.content_probes[:8])
-    delete_state(tmp_path)
-    request_rows(start_table_worker(tmp_path, numbers), allocation, [0])
-    delete_state(tmp_path)
-    numbers[10:40] = reversed(numbers[10:40])
+    allocation = replace(open_epoch(start_table_worker(tmp_path, numbers), 0), content_probes=bytes(23))
     with pytest.raises(SampleListChangedError):
-        request_rows(start_table_worker(tmp_path, numbers), allocation, [1])
+        request_rows(start_table_worker(tmp_path, numbers[1:]), allocation, [0])
+    worker = start_table_worker(tmp_path, numbers)
+    expected = worker._epochs.build_order(allocation).tolist()
+    assert get_numbers(request_rows(worker, allocation, range(ROW_COUNT))) == expected
+    assert open_epoch(worker, 1, allocation, [ROW_COUNT - 1]).excluded == (expected[-1],)
 
 
 @pytest.mark.parametrize("row_count", [20, 200])
@@ -245,12 +189,12 @@ def test_borrowed_samples_are_not_guessed_after_a_state_loss_and_an_exchange(tmp
     delete_state(tmp_path)
     assert len(open_epoch(start_table_worker(tmp_path, [*numbers, 500]), 4, previous, range(5)).excluded) == 5
     numbers[1], numbers[2] = 2, 1
-    with pytest.raises(DataError, match="changed their order"):
+    with pytest.raises(DataError, match="cannot identify"):
         open_epoch(start_table_worker(tmp_path, numbers), 4, previous, range(5))
 
 
 @pytest.mark.parametrize("noise", [0, 1])
-def test_use_log_from_a_backup_repeats_no_sample(tmp_path, noise):
+def test_state_from_a_backup_repeats_no_sample(tmp_path, noise):
     numbers, state = list(range(ROW_COUNT)), tmp_path / "state"
     allocation = open_epoch(worker := start_table_worker(state, numbers, noise=noise), 0)
     request_rows(worker, allocation, range(10))
@@ -258,8 +202,8 @@ def test_use_log_from_a_backup_repeats_no_sample(tmp_path, noise):
     used = get_numbers(request_rows(worker, allocation, range(10, 50)))[0]
     unused = worker._epochs.build_order(allocation)[50].item()
     numbers[used], numbers[unused] = unused, used
-    with pytest.raises(SampleListChangedError):
-        request_rows(start_table_worker(tmp_path / "backup", numbers, noise=noise), allocation, [50])
+    worker = start_table_worker(tmp_path / "backup", numbers, noise=noise)
+    assert get_numbers(request_rows(worker, allocation, [50])) == [unused]
 
 
 def test_skipped_positions_allow_a_correction_and_a_move_of_later_samples(tmp_path):

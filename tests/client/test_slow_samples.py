@@ -15,13 +15,13 @@ import torch
 from gpsl.client.connection.runner import ComputeResources
 from gpsl.client.datasets.interruption import HoursEndedError
 from gpsl.client.datasets.row_reader import RowReader
-from gpsl.client.validation.split_listing import list_split, open_reader
+from gpsl.client.validation.split_listing import list_split
 from gpsl.data import labels_file
 from gpsl.errors import DataError
 from gpsl.protocol import client_messages as wire
 from tests.client.test_load_reports import BlockedHost
-from tests.client.test_order_probes import SlowSamples
 from tests.client.test_sample_identity import NumberedSamples, open_epoch, request_rows
+from tests.client.test_slow_datasets import SlowSamples
 from tests.client.test_worker import start_worker
 
 
@@ -123,8 +123,6 @@ def test_io_error_hides_no_copy_of_a_training_sample_from_validation(tmp_path, c
     while clock.now < duration_s:
         with pytest.raises(DataError):
             list_split(worker._source, dataset, validation)
-        with contextlib.suppress(DataError):  # An order proof shares the hashes.
-            worker._source.open_fingerprints(open_reader(worker._source, dataset)).compute_input_keys()
         clock.now += 50
     dataset.failing_rows = ()
     assert list_split(worker._source, dataset, validation).is_overlapping.nonzero()[0].tolist() == [0]
@@ -173,7 +171,7 @@ def test_load_dataset_stops_with_the_hours(tmp_path):
         return NumberedSamples(range(20))
 
     worker, read_times = start_worker(tmp_path, load_dataset=load_dataset), []
-    worker._source.scopes._is_within_hours = lambda: len(read_times) < 10
+    worker._source.interruptions._is_within_hours = lambda: len(read_times) < 10
     with pytest.raises(HoursEndedError):
         open_epoch(worker, 0)
     assert len(read_times) == 10

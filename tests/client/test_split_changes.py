@@ -229,10 +229,10 @@ DISTINCT_SAMPLES = {
 
 @pytest.mark.parametrize(
     ("name", "skipped_count"),
-    [("disjoint", 0), ("equal indices", 30), ("other base", 20), ("truncated", 40), ("visits", 100)],
+    [("disjoint", 0), ("equal indices", 30), ("other base", 20), ("truncated", 0), ("visits", 100)],
 )
 def test_distinct_samples_are_skipped_only_without_ids(tmp_path, name, skipped_count):
-    """Bases of equal length count as one base, and random inputs cannot be compared."""
+    """Bases of equal length count as one base, and so may an augmented copy."""
     clinic, datasets = Clinic(tmp_path), DISTINCT_SAMPLES[name](NumberedSamples(range(120)))
     assert len(clinic.run_epoch(*datasets)) + skipped_count == len(datasets[1])
     assert clinic.skipped_count == skipped_count

@@ -6,7 +6,7 @@ from torch.utils.data import ConcatDataset, Subset
 
 from gpsl import split_dataset
 from gpsl.client.datasets.dataset_layers import copy_wrappers
-from gpsl.client.datasets.sample_keys import list_group_keys
+from gpsl.client.validation.sample_keys import list_group_keys
 from gpsl.client.validation.split_store import SPLIT_HISTORIES_DIRECTORY_NAME
 from gpsl.model.split_rules import select_split_rules
 from gpsl.model.task import find_sample_ids

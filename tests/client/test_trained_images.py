@@ -8,7 +8,7 @@ import torch
 from PIL import Image
 from torch.utils.data import ConcatDataset, Dataset, Subset
 
-from gpsl.client.datasets import sample_keys
+from gpsl.client.datasets import fingerprints
 from gpsl.client.state_file import StateFile
 from gpsl.client.validation import split_store
 from gpsl.client.validation.former_splits import FORMER_SPLITS_DIRECTORY_NAME, FormerSplit
@@ -81,7 +81,7 @@ def test_images_are_skipped_until_training_has_restored_the_lost_digests(
     tmp_path, monkeypatch, is_held_out, is_upgraded, has_second_run
 ):
     monkeypatch.setattr(split_store, "get_pass_timeout_s", lambda _: 0)
-    monkeypatch.setattr(sample_keys, "CHUNK_ROWS", 1)  # Each pass decodes 3 images.
+    monkeypatch.setattr(fingerprints, "CHUNK_ROWS", 1)  # Each pass decodes 3 images.
     training = NumberedImages(tmp_path / "a", range(60))
     validation = NumberedImages(tmp_path / "b", range(58, 62), "copy-{}.png")
     validation.is_held_out = is_held_out

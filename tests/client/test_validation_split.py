@@ -17,7 +17,6 @@ from torch.utils.data import ConcatDataset, Subset, TensorDataset, random_split
 
 import gpsl
 from gpsl.client.datasets.sample_list import SampleListChangedError
-from gpsl.client.validation import split_listing
 from gpsl.errors import TaskError
 from gpsl.protocol import client_messages as wire
 from gpsl.protocol.validation_skips import describe_skips
@@ -289,14 +288,22 @@ def test_declaration_on_a_subset_of_the_training_base_covers_only_earlier_runs(t
     assert clinic.run_epoch(Subset(base, range(90)), validation) == list(range(290, 300))
 
 
-@pytest.mark.parametrize("cause", ["random inputs", "too slowly"])
+@pytest.mark.parametrize("validation_count", [20, 300])
+def test_separate_dataset_is_validated_beside_an_augmented_one_without_ids(tmp_path, validation_count):
+    clinic, expected = Clinic(tmp_path), list(range(300, 300 + validation_count))
+    datasets = Augmented(NumberedSamples(range(300)), 1), NumberedSamples(expected)
+    assert clinic.run_epoch(*datasets) == clinic.run_epoch() == expected
+
+
+@pytest.mark.parametrize("cause", ["augmented copies", "too slowly"])
 def test_ids_or_a_declaration_are_required_if_the_inputs_cannot_be_compared(tmp_path, monkeypatch, cause):
     training, validation = NumberedSamples(range(300)), NumberedSamples(range(300, 320))
-    if cause == "random inputs":
-        training = Augmented(training, 1)
-        training.subset.numbers[::16] = [None] * 19  # Unreadable rows must not hide the augmentation.
+    if cause == "augmented copies":
+        training = Augmented(NumberedSamples(range(300, 320)), 1)
+        training.subset.numbers[::16] = [None] * 2  # Unreadable rows must not hide the augmentation.
     else:
-        monkeypatch.setattr(split_listing, "get_pass_timeout_s", lambda _: 0)
+        training.has_fixed_order = True
+        monkeypatch.setattr("gpsl.client.datasets.fingerprints.get_pass_timeout_s", lambda _: 0)
     clinic = Clinic(tmp_path)
     clinic.open_epoch(training, validation)
     assert clinic.run_evaluation(step=1) == [] and clinic.skipped_count == 20
@@ -411,9 +418,12 @@ def test_wrong_list_that_was_never_trained_has_no_effect(tmp_path, is_host_repla
 @pytest.mark.parametrize("kind", ["tensors", "subsets"])
 def test_row_that_only_a_restart_has_trained_is_skipped(tmp_path, kind):
     clinic, rows = Clinic(tmp_path), name_rows(range(100))
-    clinic.open_epoch(*(original := split_rows(kind, rows[:80], rows[80:])))
+    original = split_rows(kind, rows[:80], rows[80:])
     rows[7], rows[80] = rows[80], rows[7]
-    clinic.datasets = split_rows(kind, rows[:80], rows[80:])
+    changed = split_rows(kind, rows[:80], rows[80:])
+    original[0].has_fixed_order = changed[0].has_fixed_order = True  # Otherwise the row is withdrawn.
+    clinic.open_epoch(*original)
+    clinic.datasets = changed
     clinic.restart_client()
     clinic.commit_step()
     assert clinic.run_evaluation(*original) == clinic.run_epoch() == list(range(81, 100))

@@ -7,12 +7,14 @@ import numpy as np
 import pytest
 import torch
 from msgspec.structs import replace
-from torch.utils.data import Dataset, Subset, random_split
+from torch.utils.data import Dataset, Subset
 
+from gpsl import split_dataset
 from gpsl.client.datasets import open_epochs
 from gpsl.client.passes import chunks
 from gpsl.client.prefetch import recheck
 from gpsl.data import labels_file
+from gpsl.errors import DataError
 from gpsl.ledger.commands import Allocation
 from gpsl.protocol import client_messages as wire
 from gpsl.protocol.stored_rows import WindowRecheck
@@ -20,6 +22,7 @@ from tests.cli.image_task import load_images, replace_labels, write_images
 from tests.client import test_worker
 from tests.client.test_recheck import list_changed_ranges, upload_epoch
 from tests.client.test_row_uploads import SAMPLE_COUNT, ChangingSamples, start_uploader
+from tests.client.test_sample_identity import open_epoch
 from tests.client.test_worker import commit_allocation, create_work, finish_job, start_worker
 
 label_rows = test_worker.label_rows
@@ -107,9 +110,8 @@ def test_preloaded_tail_is_checked_after_it_has_waited(worker, change_sample, mo
     allocation = commit_allocation(worker)
     worker.take_inventory(wire.InventoryRequest(2, 1, allocation, [9, 10, 11]))
     monkeypatch.setattr(chunks, "MAX_AGE_S", 0.0)
-    load_count = worker._engine.load_count
     previous = finish_job(worker.run_forward(create_work(allocation, [9, 10, 11])))
-    assert list_changed_windows(worker, [0]) == [] and worker._engine.load_count == load_count
+    assert list_changed_windows(worker, [0]) == []
     is_readable = change_sample(worker._epochs.build_order(allocation)[10])
     actual = finish_job(worker.run_forward(create_work(allocation, [9, 10, 11], attempt=2)))
     check_new_reply(previous, actual, 1, is_readable)
@@ -126,7 +128,7 @@ def select_known_labels(dataset):
 
 def split_mapped_labels(dataset):
     dataset.labels = dataset.labels.clamp(min=0)
-    return random_split(dataset, [0.8, 0.2], torch.Generator().manual_seed(0))[0]
+    return split_dataset(dataset, 0.2)[0]
 
 
 @pytest.mark.parametrize("added_count", [0, 5])
@@ -136,8 +138,6 @@ def split_mapped_labels(dataset):
         (map_unknown_labels, 0),
         (lambda dataset: WrapperWithoutIds(map_unknown_labels(dataset)), 0),
         (split_mapped_labels, 0),
-        (select_known_labels, 1),
-        (lambda dataset: WrapperWithoutIds(select_known_labels(dataset)), 1),
     ],
 )
 def test_correction_passes_through_the_task_and_loses_no_sample(
@@ -145,11 +145,23 @@ def test_correction_passes_through_the_task_and_loses_no_sample(
 ):
     replace_labels(tmp_path, [[name, 1, other] for name, _, other in label_rows])
     worker = start_worker(tmp_path, load_dataset=lambda _: transform(load_images(tmp_path, "labels.csv")))
-    allocation = commit_allocation(worker)
+    allocation = open_epoch(worker, 0)
     rows = [[name, -1, other] for name, _, other in label_rows]
     replace_labels(tmp_path, rows + write_images(tmp_path, "added", 5, seed=1)[:added_count])
     reply = finish_job(worker.run_forward(create_work(allocation, range(allocation.sample_count))))
     assert np.frombuffer(reply.labels, np.float32)[::2].tolist() == [expected_label] * allocation.sample_count
+
+
+@pytest.mark.parametrize("wrap_dataset", [lambda dataset: dataset, WrapperWithoutIds])
+def test_filter_that_omits_every_sample_is_an_outage(tmp_path, label_rows, wrap_dataset):
+    def load_dataset(_):
+        return wrap_dataset(select_known_labels(load_images(tmp_path, "labels.csv")))
+
+    replace_labels(tmp_path, [[name, 1, other] for name, _, other in label_rows])
+    allocation = open_epoch(worker := start_worker(tmp_path, load_dataset=load_dataset), 0)
+    replace_labels(tmp_path, [[name, -1, other] for name, _, other in label_rows])
+    with pytest.raises(DataError, match="none of the 12 samples"):
+        finish_job(worker.run_forward(create_work(allocation, [0])))
 
 
 def test_confirmed_inventory_has_the_rows_that_were_added_meanwhile(tmp_path, label_rows):

@@ -10,8 +10,8 @@ from torch.utils.data import ConcatDataset, Subset, TensorDataset
 
 from gpsl import split_dataset
 from gpsl.client.datasets.dataset_source import DatasetSource
-from gpsl.client.datasets.sample_keys import list_group_keys
 from gpsl.client.validation import split_listing
+from gpsl.client.validation.sample_keys import list_group_keys
 from gpsl.data import dicom_patients
 from gpsl.data.patients import ImagePatients, PatientColumn
 from gpsl.errors import ConfigurationError, TaskError

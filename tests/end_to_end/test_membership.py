@@ -229,7 +229,6 @@ def test_client_whose_only_sample_is_unreadable_costs_that_sample(cluster, defec
 
 @pytest.mark.parametrize("has_ids", [pytest.param(False, marks=pytest.mark.slow), True])
 def test_added_samples_enter_at_the_next_epoch(cluster, overrides_path, has_ids):
-    """Without ids, the restarted client cannot reproduce its committed list, so it departs on record."""
     config = {"overrides_path": str(overrides_path), "has_ids": has_ids, "scheduler": "one_cycle"}
     cluster.start_run(config, pause_step=10, epochs=2, cluster={"max_drop_fraction": 0.2})
     new_counts = [240, 160, *SAMPLE_COUNTS[2:]]
@@ -237,9 +236,7 @@ def test_added_samples_enter_at_the_next_epoch(cluster, overrides_path, has_ids)
     cluster.act_on_clients("start", [1])
     cluster.resume_run()
     result = cluster.finish_run()
-    departures = [(departure.client, departure.reason) for departure in result.list_departures()]
-    assert departures == ([] if has_ids else [(1, "sample_list_changed")])
-    assert len(result.list_indices(0, 1)) + result.audit.dropped_samples == SAMPLE_COUNTS[1]
+    assert not result.list_departures() and len(result.list_indices(0, 1)) == SAMPLE_COUNTS[1]
     assert_complete(result, 1, range(CLIENT_COUNT), new_counts)
 
 

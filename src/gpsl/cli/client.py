@@ -210,7 +210,9 @@ def check_client(
             f"and {layout.label.row_bytes:,} bytes of labels"
         )
     if training.sample_ids is None:
-        print_lines("note: the dataset has no sample ids, so its order must not change during an epoch")
+        print_lines(
+            "note: the dataset has no sample_ids, so the client identifies its samples by their content"
+        )
     with PixelCollector() as training_images:
         problems += _scan_samples("training", training)
     with convert_task_errors("load_validation_dataset"):

@@ -10,10 +10,10 @@ from typing import Any, NamedTuple
 from torch.utils.data import Dataset
 
 from gpsl.client.connection.runner import Dialer
-from gpsl.client.datasets.sample_keys import describe_row
-from gpsl.client.datasets.sample_list import SampleList
+from gpsl.client.datasets.sample_ids import check_sample_ids
 from gpsl.client.datasets.sample_loader import SampleLoader
 from gpsl.client.passes.engine import ClientEngine
+from gpsl.client.validation.sample_keys import describe_row
 from gpsl.client.validation.split_listing import SplitListing
 from gpsl.consensus.replica_set import ReplicaSet, select_latest_set
 from gpsl.data.pixel_digests import ImageSize, PixelCollector
@@ -49,9 +49,7 @@ class DatasetScan:
     def from_dataset(cls, dataset: Dataset[Any], engine: ClientEngine) -> "DatasetScan":
         loader = SampleLoader(dataset, engine)
         with convert_task_errors("get_sample_ids"), engine.server_values.forbid_changes("get_sample_ids"):
-            sample_ids = engine.task.get_sample_ids(dataset)
-            SampleList.from_dataset(loader.row_count, sample_ids)  # Refuses missing and repeated ids.
-        return cls(loader, None if sample_ids is None else list(map(str, sample_ids)))
+            return cls(loader, check_sample_ids(engine.task.get_sample_ids(dataset), loader.row_count))
 
     def check_samples(self, training_images: dict[int, ImageSize]) -> Iterator[str | None]:
         """Yield, for each sample, None if it is readable, and otherwise its id and its error."""

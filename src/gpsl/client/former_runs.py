@@ -3,8 +3,9 @@
 import contextlib
 
 from gpsl.client.datasets.dataset_source import DatasetSource
+from gpsl.client.datasets.fingerprints import compute_fingerprints
+from gpsl.client.datasets.input_scale import draw_rows
 from gpsl.client.datasets.row_reader import RowReader
-from gpsl.client.datasets.sample_search import compute_fingerprints, draw_rows
 from gpsl.client.passes.engine import ClientEngine
 from gpsl.errors import DataError
 from gpsl.ledger.commands import Allocation
@@ -44,7 +45,8 @@ def _load_fingerprints(source: DatasetSource, is_validation_first: bool) -> dict
             other.load_validation_dataset()
         reader = RowReader(other.load_training_dataset(0), engine)
         rows = draw_rows(range(reader.row_count), COMPARED_ROW_COUNT)
-        return compute_fingerprints(reader, rows, reader.probe_timeout_s)
+        fingerprints = zip(rows, compute_fingerprints(reader, rows), strict=True)
+        return {row: value.tobytes() for row, value in fingerprints if value.any()}
     return {}
 
 

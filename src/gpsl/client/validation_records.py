@@ -10,7 +10,7 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
-from gpsl.client.datasets.sample_list import SampleList
+from gpsl.client.datasets.sample_list import compute_list_digest, save_sample_ids
 from gpsl.client.records import read_record_files
 from gpsl.sampling.draws import Array
 from gpsl.sampling.permutation import INDEX_DTYPE
@@ -22,7 +22,7 @@ COMPLETE_MARKER_NAME = "records-validation"
 
 class ValidationRecord(msgspec.Struct, array_like=True, gc=False):
     list_digest: bytes
-    """That of the saved `SampleList` with the validation dataset's ids. Empty if it has no ids."""
+    """That of the saved list of the validation dataset's ids. Empty if it has no ids."""
     indices: bytes
     """The uint32 index of each sample in that list, or else in the validation dataset."""
 
@@ -52,9 +52,8 @@ class ValidationRecorder:
             self._digest, self._indices_by_row = b"", None
         else:
             index_by_id = {sample_id: index for index, sample_id in enumerate(sorted(set(sample_ids)))}
-            sample_list = SampleList.from_dataset(len(index_by_id), list(index_by_id), self._salt)
-            sample_list.save(self._lists_directory)
-            self._digest = sample_list.digest
+            self._digest = compute_list_digest(list(index_by_id), self._salt)
+            save_sample_ids(self._lists_directory, self._digest, list(index_by_id), self._salt)
             self._indices_by_row = np.array([index_by_id[sample_id] for sample_id in sample_ids])
         self._sample_ids, self._recorded_rows = sample_ids, set()
 

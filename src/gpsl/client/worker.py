@@ -14,13 +14,12 @@ from msgspec.structs import replace
 from gpsl.client.chain_files import ChainFiles
 from gpsl.client.connection.chain import ClientChain
 from gpsl.client.connection.protocol import Computation, WindowJob
-from gpsl.client.datasets.boundary_samples import BorrowedSamples
 from gpsl.client.datasets.dataset_source import DatasetSource
+from gpsl.client.datasets.interruption import Interruptions
 from gpsl.client.datasets.inventory import InventoryTaker
-from gpsl.client.datasets.load_scopes import LoadScopes
+from gpsl.client.datasets.manifest_store import ManifestStore
 from gpsl.client.datasets.open_epochs import OpenEpochs
 from gpsl.client.datasets.sample_list import SAMPLE_LISTS_DIRECTORY_NAME
-from gpsl.client.datasets.sample_order import delete_other_runs, get_orders_directory
 from gpsl.client.datasets.unreadable_samples import (
     discard_failed_datasets,
     identify_request,
@@ -127,17 +126,17 @@ class ClientWorker:
         self._sealed_gradients = SealedGradients(state_directory, announcement.run_id, announcement.task_key)
         self._engine = engine
         earlier_run_ids = announcement.previous_run_id, announcement.last_training_run_id or b""
-        delete_other_runs(state_directory, (announcement.run_id, *earlier_run_ids))
-        scopes = LoadScopes(
-            get_orders_directory(state_directory, announcement.run_id), announcement.code_key, is_within_hours
-        )
+        manifests = ManifestStore(state_directory, announcement.run_id, salt, syncs_records)
+        manifests.delete_other_runs((announcement.run_id, *earlier_run_ids))
         self._source = DatasetSource(
-            engine, context, announcement.client_index, on_load=on_load, scopes=scopes
+            engine,
+            context,
+            announcement.client_index,
+            on_load=on_load,
+            interruptions=Interruptions(is_within_hours),
         )
         self._splits = SplitStore(self._source, state_directory, run_directory, salt, syncs_records)
-        self._epochs = OpenEpochs(
-            self._source, self._splits, state_directory, announcement.run_id, salt, syncs_records
-        )
+        self._epochs = OpenEpochs(self._source, self._splits, manifests, salt)
         self._validation_checksums = UploadChecksums(run_directory, self._epochs.checksum_salt)
         recorder = ValidationRecorder(
             state_directory / SAMPLE_LISTS_DIRECTORY_NAME, salt, self._append_validation_record
@@ -149,8 +148,7 @@ class ClientWorker:
             self._validation_checksums,
             recorder.record_samples,
         )
-        borrowed_samples = BorrowedSamples(state_directory, announcement.run_id, syncs_records)
-        self._inventory = InventoryTaker(self._epochs, borrowed_samples)
+        self._inventory = InventoryTaker(self._epochs)
         self._syncs_records = syncs_records
         self._records, self._upload_records, self._progress_records, self._validation_records = (
             RecordWriter(
@@ -170,17 +168,18 @@ class ClientWorker:
         self._uploader = RowUploader(self._epochs, self._rechecker, self._append_upload_records)
 
     def adopt_datasets(self, previous: "ClientWorker") -> None:
-        """Keep the epochs' datasets through a continuation, since the data may have changed meanwhile."""
+        """Take over from the worker of an earlier run, or of this run before a continuation."""
+        previous._epochs.release_dataset()
         has_same_code = previous._announcement.code_key == self._announcement.code_key
         if previous._run_directory == self._run_directory and has_same_code:
-            self._epochs.adopt_epochs(previous._epochs)
+            self._source.adopt_state(previous._source)
 
     def observe_labels_files(self) -> None:
         self._epochs.observe_labels_files()
 
     def take_inventory(self, request: wire.InventoryRequest) -> wire.Inventory:
         self._epochs.update_labels()
-        with self._source.scopes.open_scope(request.epoch, "inventory"):
+        with self._source.interruptions.allow_interruption(request.epoch, "inventory"):
             inventory = self._inventory.take_inventory(request, max(self.chain.link_count - 1, 0))
         if self._engine.settings.is_evaluation and not inventory.sample_count:
             return replace(inventory, layout=self._validation.get_layout())
@@ -188,8 +187,7 @@ class ClientWorker:
 
     def check_allocation(self, allocation: Allocation) -> None:
         self._epochs.update_labels()
-        with self._source.scopes.open_scope(allocation.epoch, "allocation"):
-            self._epochs.check_allocation(allocation)
+        self._epochs.check_allocation(allocation)
 
     def record_invalidated_range(self, invalidated_range: InvalidatedWindowRange) -> None:
         self._restore_records()
@@ -228,7 +226,6 @@ class ClientWorker:
 
     def _upload_rows(self, request: wire.RowRequest, link_count: int) -> Computation:
         self._epochs.update_labels()
-        self._inventory.save_borrowed_samples(request.allocation)
         return (yield from self._uploader.upload_rows(request, link_count))
 
     def record_progress(self, progress: RowProgress) -> None:
@@ -329,8 +326,6 @@ class ClientWorker:
             return report_unreadable_samples(self._epochs, request, chunks[len(activation_parts) :], error)
         samples = ((chunk.data.allocation.epoch, chunk.indices) for chunk in chunks if chunk.data.allocation)
         label_bytes = self._sealed_labels.restore_labels(request, join_parts(label_parts), samples)
-        if request.head_allocation:
-            self._inventory.save_borrowed_samples(request.head_allocation)
         self._record_samples(job, chunks, label_bytes, images, request.first_row)
         layouts = {chunk.data.loader.layout for chunk in chunks}
         if len(layouts) > 1:
@@ -419,9 +414,6 @@ class ClientWorker:
         request = job.request
         if images:
             self._splits.trained_images.add_images(images, request.spec.attempt, request.spec.completed_steps)
-        for chunk in chunks:
-            if chunk.data.use_log:
-                chunk.data.use_log.save_entries()
         own_count = request.row_count - request.substitute_count
         own_chunks = [chunk for chunk in chunks if chunk.first_row < own_count]
         own_bytes = len(labels) // request.row_count * own_count if own_chunks else 0

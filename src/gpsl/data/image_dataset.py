@@ -15,7 +15,6 @@ from gpsl.data.labels_file import LabelsFile, open_labels_file
 from gpsl.data.patients import ImagePatients
 from gpsl.data.pixel_cache import load_cached_pixels
 from gpsl.data.pixel_digests import report_cached_pixels, report_pixels
-from gpsl.data.sample_tracing import report_source
 from gpsl.errors import ConfigurationError
 
 
@@ -109,8 +108,6 @@ class ImageDataset(Dataset[tuple[torch.Tensor, torch.Tensor]]):
         return len(self.sample_ids)
 
     def __getitem__(self, index: int) -> tuple[torch.Tensor, torch.Tensor]:
-        if self._labels_file:
-            report_source(self._labels_file.key, self.sample_ids[index], self)
         if self._is_removed(index):
             raise UnreadableImageError(f"the labels file no longer lists {self._get_path(index)}")
         path = self._get_path(index)

@@ -1,7 +1,8 @@
 """Reads a labels file only when it is complete, and tracks its later changes.
 
 Rules:
-- Every load gets the present file, so it agrees with whatever else the Task reads.
+- Every load gets the present file, so it agrees with whatever else the Task reads. Only within
+  `keep_valid_tables` does a load get the last valid table of an invalid file.
 - Only the Task knows how it maps or filters labels. So a corrected or restored row only increases
   `correction_count`, and the client then repeats the Task's load.
 - A corrected patient changes no dataset. It only changes `hash_current_patients` and `get_current_patients`.
@@ -11,7 +12,6 @@ Rules:
 - A row is removed only at the first use after `allow_label_updates`, so consecutive loads are repeatable.
 """
 
-import bisect
 import contextlib
 import contextvars
 import functools
@@ -23,9 +23,7 @@ import weakref
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
-import numpy as np
 import torch
-from numpy.typing import NDArray
 
 from gpsl.data.file_writes import MIN_OPEN_FILE_AGE_S, FileVersion, get_write_monitor, read_version
 from gpsl.data.labels import LabelTable
@@ -43,6 +41,9 @@ MAX_SHARED_TABLE_COUNT = 4
 _updates_allowed_at = -math.inf
 _TRACKED_FILES: contextvars.ContextVar[list["LabelsFile"] | None] = contextvars.ContextVar(
     "tracked_labels_files", default=None
+)
+_KEPT_FILES: contextvars.ContextVar[tuple[Sequence["LabelsFile"], list[Exception]] | None] = (
+    contextvars.ContextVar("kept_labels_files", default=None)
 )
 _last_updates: dict[str, tuple[LabelTable, FileVersion | None]] = {}
 """By `LabelsFile.key`, so that the open epochs share one read of a changed file."""
@@ -68,15 +69,21 @@ def track_labels_files() -> Iterator[list["LabelsFile"]]:
         _TRACKED_FILES.reset(token)
 
 
+@contextlib.contextmanager
+def keep_valid_tables(files: Sequence["LabelsFile"]) -> Iterator[list[Exception]]:
+    """Let the block open an invalid one of `files` with its last valid table. Yield the omitted errors."""
+    errors: list[Exception] = []
+    token = _KEPT_FILES.set((files, errors))
+    try:
+        yield errors
+    finally:
+        _KEPT_FILES.reset(token)
+
+
 def count_corrections(files: Sequence["LabelsFile"]) -> int:
     for file in files:
         file.update_table()
     return sum(file.correction_count for file in files)
-
-
-def hash_tables(files: Sequence["LabelsFile"]) -> bytes:
-    """Return a digest of the rows that a load has got from `files`, however often it opened each."""
-    return b"".join(dict.fromkeys(file.table_digest for file in files))
 
 
 def count_table_updates() -> int:
@@ -98,7 +105,15 @@ def hash_current_patients(files: Sequence["LabelsFile"]) -> frozenset[bytes]:
 
 
 def open_labels_file(path: Path, read_table: "functools.partial[LabelTable]") -> "LabelsFile":
-    file = LabelsFile(path, read_table, *get_write_monitor(path).wait_for_read(read_table))
+    try:
+        file = LabelsFile(path, read_table, *get_write_monitor(path).wait_for_read(read_table))
+    except ConfigurationError as error:
+        kept_files, errors = _KEPT_FILES.get() or ((), [])
+        former = next((file for file in kept_files if file.key == repr(read_table.args)), None)
+        if former is None or isinstance(error.__cause__, OSError):  # A missing file may be an outage.
+            raise
+        errors.append(error)
+        file = LabelsFile(path, read_table, former.applied_table, former.applied_version)
     if (files := _TRACKED_FILES.get()) is not None:
         files.append(file)
     return file
@@ -122,22 +137,15 @@ class LabelsFile:
         self._corrected_patients_digest: bytes | None = None
         self._removed_paths: set[str] = set()
         self._removed_suffixes: set[str] = set()
-        self._first_version = self._read_version = self._applied_version = version
-        self._last_path = table.last_path
+        self._first_version = self._read_version = self.applied_version = version
+        self.applied_table = table
+        """The last valid table whose changes have taken effect."""
         self._pending_table: LabelTable | None = None
         self._pending_until = 0.0
         self._pending_removals: set[str] = set()
         self._updated_at = _updates_allowed_at
         self._write_count = TASK_MODULES.get_write_count(path)
         self._last_error = ""
-        self._invalid_version: FileVersion | None = None
-
-    @functools.cached_property
-    def table_digest(self) -> bytes:
-        table = self._table
-        return hashlib.sha256(
-            ascii((table.paths, table.patients)).encode() + table.labels.numpy().tobytes()
-        ).digest()
 
     @functools.cached_property
     def loaded_patients_digest(self) -> bytes:
@@ -175,21 +183,8 @@ class LabelsFile:
         """Return the first table. The Task may modify the result."""
         return self._table._replace(paths=list(self._table.paths), labels=self._table.labels.clone())
 
-    def get_labels(self, path: str) -> bytes | None:
-        """Return the labels of `path` in the first table, or None if that lacks it."""
-        row = bisect.bisect_left(self._table.paths, path)
-        return self._label_array[row].tobytes() if self._table.paths[row : row + 1] == [path] else None
-
     def has_new_version(self) -> bool:
         return self._is_replaced(self._first_version)
-
-    def is_missing(self) -> bool:
-        return read_version(self._path) is None
-
-    def is_invalid(self) -> bool:
-        """Return whether the file is readable, and its content is invalid."""
-        self._read_new_version()
-        return self._invalid_version is not None and read_version(self._path) == self._invalid_version
 
     def is_removed(self, path: str) -> bool:
         """The Task may have added leading directories to `path`, or removed some."""
@@ -221,11 +216,10 @@ class LabelsFile:
             self._pending_table, version = None, read_version(self._path)
             try:
                 if result := self._try_read_table(version):
-                    self._invalid_version = None
                     self._set_pending_table(*result)
             except ConfigurationError as error:
                 if not isinstance(error.__cause__, OSError):
-                    self._read_version = self._invalid_version = version
+                    self._read_version = version
                 if str(error) != self._last_error:
                     logger.warning("the epoch keeps its previous labels: %s", error)
                 self._last_error = str(error)
@@ -233,10 +227,6 @@ class LabelsFile:
     @functools.cached_property
     def _path_set(self) -> set[str]:
         return set(self._table.paths)
-
-    @functools.cached_property
-    def _label_array(self) -> NDArray[np.int8]:
-        return self._table.labels.numpy()
 
     def _try_read_table(self, version: FileVersion | None) -> tuple[LabelTable, FileVersion | None] | None:
         result = _last_updates.pop(self.key, None)
@@ -259,13 +249,15 @@ class LabelsFile:
 
         A later version that lacks the same rows, after an append or an export, does not restart the wait.
         """
-        applied, paths = self._applied_version, set(table.paths)
+        applied, paths = self.applied_version, set(table.paths)
         is_in_place = version and applied and version.inode == applied.inode
         removals = self._path_set - self._removed_paths - paths if is_in_place else set()
         if not removals:
             self._pending_until = 0.0
         elif removals != self._pending_removals:
-            min_age_s = MIN_OPEN_FILE_AGE_S if self._last_path in paths else MIN_TRUNCATED_FILE_AGE_S
+            min_age_s = (
+                MIN_OPEN_FILE_AGE_S if self.applied_table.last_path in paths else MIN_TRUNCATED_FILE_AGE_S
+            )
             self._pending_until = time.monotonic() + min_age_s - get_write_monitor(self._path).measure_age_s()
         self._pending_table, self._read_version, self._pending_removals = table, version, removals
 
@@ -274,8 +266,8 @@ class LabelsFile:
         table = self._pending_table
         if not table or time.monotonic() < self._pending_until:
             return
-        self._pending_table, self._applied_version = None, self._read_version
-        self._last_path, self._pending_removals = table.last_path, set()
+        self._pending_table, self.applied_version = None, self._read_version
+        self.applied_table, self._pending_removals = table, set()
         row_by_path = {path: row for row, path in enumerate(table.paths)}
         rows = torch.tensor([row_by_path.get(path, -1) for path in self._table.paths], dtype=torch.int64)
         is_listed, labels = rows >= 0, self._current_labels.clone()

@@ -87,7 +87,7 @@ def _find_stable_ids(dataset: Dataset[Any], data_directory: Path | None) -> Sequ
             base = base.dataset
         if not getattr(base, "reports_pixels", False):
             return position
-        prefixes.append(prefix := _get_directory_prefix(base.directory, data_directory))
+        prefixes.append(prefix := get_directory_prefix(base.directory, data_directory))
         is_first_directory = directory_by_prefix.setdefault(prefix, base.directory) == base.directory
         return ("0/" if is_first_directory else position) + prefix
 
@@ -122,7 +122,7 @@ def _list_part_positions(dataset: Any) -> tuple[list[str], int]:
     return positions, depth + 1
 
 
-def _get_directory_prefix(directory: Path, data_directory: Path | None) -> str:
+def get_directory_prefix(directory: Path, data_directory: Path | None) -> str:
     """Use the path within `data_directory`, or else the name, because another host may have other mounts."""
     for normalize in (os.path.abspath, os.path.realpath) if data_directory else ():
         path, root = Path(normalize(directory)), normalize(cast(Path, data_directory))

@@ -62,11 +62,6 @@ class PrivateGenerators:
     def seed_all(self, *keys: int | str) -> None:
         self.seed_paths(self._generators, *keys)
 
-    def seed_all_equally(self, *keys: int | str) -> None:
-        """Give every generator the same seed, so that its draws do not depend on its path."""
-        for generator in self._generators.values():
-            _seed_generator(generator, derive_seed(*keys))
-
     def seed_paths(self, paths: Iterable[str], *keys: int | str) -> None:
         for path in paths:
             _seed_generator(self._generators[path], derive_seed(*keys, path))

@@ -15,7 +15,8 @@ import torch
 from msgspec.structs import replace
 
 from gpsl.client.datasets.dataset_source import DatasetSource
-from gpsl.client.datasets.open_epochs import needs_use_log
+from gpsl.client.datasets.fingerprints import compute_fingerprints
+from gpsl.client.datasets.sample_ids import DatasetListing
 from gpsl.client.datasets.sample_loader import SampleLoader
 from gpsl.client.passes.engine import ClientEngine
 from gpsl.client.task_scope import TaskScopeProxy
@@ -243,9 +244,9 @@ def _measure_client(
     """Return one step's rows, and the seconds that a sample's load, forward and backward phases take."""
     key = (0, 0, 0)
     rows = np.resize(distinct_rows, min(batch_size, loader.chunk_size))
-    has_use_log = needs_use_log(loader.dataset, engine.task.get_sample_ids(loader.dataset))
-    is_tensor = torch.is_tensor(loader.load_rows(rows, "probe")[0])
-    reloads_for_use_log = has_use_log and (loader.has_drawn("probe") or not is_tensor)
+    listing = DatasetListing(loader, engine.task.get_sample_ids(loader.dataset), None)
+    loader.load_rows(rows, "probe")
+    is_loaded_twice = len(listing.content_rows) and loader.has_drawn("probe")
 
     load_times_s: list[float] = []
 
@@ -253,8 +254,8 @@ def _measure_client(
         started_at = time.perf_counter()
         inputs, labels = loader.load_checked_rows(rows, "probe")
         load_times_s.append(time.perf_counter() - started_at)
-        if reloads_for_use_log:
-            loader.load_rows(rows, "probe")
+        if is_loaded_twice:  # The client verifies the content id of an augmented sample.
+            compute_fingerprints(loader, rows)
         return inputs, labels, engine.run_forward(weights, inputs, key)
 
     inputs, labels, activations = run_forward()

@@ -12,8 +12,8 @@ from torch.utils._pytree import tree_leaves, tree_map
 
 from gpsl.client.datasets.dataset_layers import copy_wrappers
 from gpsl.client.datasets.dataset_source import DatasetSource
+from gpsl.client.datasets.fingerprints import compute_signature
 from gpsl.client.datasets.sample_loader import SampleLoader
-from gpsl.client.datasets.sample_search import compute_fingerprints, compute_signature
 from gpsl.client.passes.engine import ClientEngine
 from gpsl.client.shared_task import ClientScope, SharedTask
 from gpsl.errors import DataError
@@ -103,17 +103,17 @@ class PooledData:
                     yield client, loader.layout or self._engine.measure_layout(*batch), batch
 
     def _load_datasets(self, epoch: int) -> list[SampleLoader]:
-        fingerprints: dict[SampleLoader, dict[int, bytes]] = {}
+        fingerprints: dict[SampleLoader, Array] = {}
         with convert_task_errors("load_dataset"), preserve_generators():
             for source, scope in zip(self._sources, self._scopes, strict=True):
                 with scope:
                     loader = SampleLoader(source.load_training_dataset(epoch), self._engine)
                     loader.dataset = copy_wrappers(loader.dataset)
-                    fingerprints[loader] = compute_signature(loader).fingerprints
+                    fingerprints[loader] = compute_signature(loader)
             for client, (loader, initial) in enumerate(fingerprints.items()):
                 with self._scopes[client]:
-                    current = compute_fingerprints(loader, list(initial))
-                if not current.items() <= initial.items():
+                    current = compute_signature(loader)
+                if (current != initial)[current.any(axis=1)].any():
                     raise DataError(
                         f"load_dataset for another client changed the samples of client {client}; "
                         "return datasets that share no object which that method changes"

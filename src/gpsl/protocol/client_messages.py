@@ -173,7 +173,7 @@ class Inventory(Message, tag="Inventory"):
     is_reordered: bool = False
     """Whether samples without ids have other indices than in the request's `previous_allocation`."""
     probe_magnitude: Annotated[float, Meta(ge=0, le=1e300)] = 0.0
-    """The largest absolute input value behind `content_probes`."""
+    """The largest absolute input value of the probed samples."""
     split_summary: Annotated[bytes, Meta(max_length=1024)] = b""
     """See `gpsl.client.validation.split_summary`."""
     tail_candidates: tuple[Count | None, ...] = ()

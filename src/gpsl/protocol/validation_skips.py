@@ -18,7 +18,7 @@ SKIP_REASONS: dict[SkipCause, str] = {
     "history": "an earlier epoch or run may have trained on them; restore the datasets, or, to fine-tune on "
     "other data, start a run with is_held_out = True on the validation dataset",
     "repeated_inputs": f"they have no ids, and different samples have equal inputs; {ERROR_HINT}",
-    "random_inputs": f"they have random inputs and no ids, so they cannot be compared; {ERROR_HINT}",
+    "random_inputs": f"they have no ids, and may be augmented copies of the training samples; {ERROR_HINT}",
     "slow_inputs": (
         f"they have no ids, and load too slowly to compare within departure_timeout_s; {ERROR_HINT}"
     ),

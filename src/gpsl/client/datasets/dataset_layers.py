@@ -1,11 +1,9 @@
-"""Inspects and copies the `Subset` and `ConcatDataset` layers of a dataset."""
+"""Resolves and copies the `Subset` and `ConcatDataset` layers of a dataset."""
 
 import contextlib
 import copy
-import re
-from collections import Counter
-from collections.abc import Iterable, Iterator, Sized
-from typing import Any, cast
+from collections.abc import Iterator, Sized
+from typing import Any, NamedTuple, cast
 
 import numpy as np
 import torch
@@ -15,7 +13,14 @@ from gpsl.model.sample_groups import has_split_groups
 from gpsl.sampling.draws import Array
 
 COMPARED_ID_COUNT = 256
-_FILE_SUFFIX = re.compile(r"\.[A-Za-z]\w{1,3}$")
+
+
+class DatasetPart(NamedTuple):
+    dataset: Any
+    rows: Array
+    """The indices in `dataset` of the requested rows that it holds."""
+    offsets: Array
+    """The offsets of those rows in the request."""
 
 
 def copy_wrappers(dataset: Any) -> Any:
@@ -53,18 +58,39 @@ def iterate_base_datasets(dataset: Any) -> Iterator[Any]:
         yield dataset
 
 
+def resolve_parts(dataset: Any) -> list[DatasetPart]:
+    """Return the parts that hold the rows of `dataset`.
+
+    A layer that declares ids of its own is a part, and so is a `Subset` whose indices are no valid integers.
+    """
+    rows = np.arange(len(dataset))
+    return list(_iterate_parts(dataset, rows, rows, stops_at_ids=True))
+
+
 def iterate_base_rows(dataset: Any, rows: Array) -> Iterator[tuple[Any, Array]]:
     """Yield each of `iterate_base_datasets`, with its indices of those `rows` of `dataset` that it holds."""
-    if type(dataset) is Subset:
-        base_rows = [int(dataset.indices[row]) for row in rows.tolist()]
-        yield from iterate_base_rows(dataset.dataset, np.array(base_rows, np.int64))
-    elif type(dataset) is ConcatDataset:
-        rows = rows + len(dataset) * (rows < 0)
+    return (part[:2] for part in _iterate_parts(dataset, rows, np.arange(len(rows)), stops_at_ids=False))
+
+
+def _iterate_parts(dataset: Any, rows: Array, offsets: Array, stops_at_ids: bool) -> Iterator[DatasetPart]:
+    is_layer = not (stops_at_ids and (hasattr(dataset, "sample_ids") or hasattr(dataset, "has_fixed_order")))
+    if is_layer and type(dataset) is Subset and (base_rows := _select_base_rows(dataset, rows)) is not None:
+        yield from _iterate_parts(dataset.dataset, base_rows, offsets, stops_at_ids)
+    elif is_layer and type(dataset) is ConcatDataset:
         for part, stop in zip(dataset.datasets, dataset.cumulative_sizes, strict=True):
             start = stop - len(cast(Sized, part))
-            yield from iterate_base_rows(part, rows[(start <= rows) & (rows < stop)] - start)
+            mask = (start <= rows) & (rows < stop)
+            yield from _iterate_parts(part, rows[mask] - start, offsets[mask], stops_at_ids)
     else:
-        yield dataset, rows
+        yield DatasetPart(dataset, rows, offsets)
+
+
+def _select_base_rows(subset: Any, rows: Array) -> Array | None:
+    with contextlib.suppress(LookupError, TypeError):  # A map-style dataset may have keys of any type.
+        indices, all_rows = subset.indices, range(len(subset.dataset))
+        indices = indices.numpy(force=True) if isinstance(indices, torch.Tensor) else indices
+        return np.array([all_rows[indices[row]] for row in rows.tolist()], np.int64)
+    return None
 
 
 def find_wrapped_dataset(dataset: Any) -> Any:
@@ -95,21 +121,3 @@ def may_reorder_rows(wrapper: Any) -> bool:
 
 def _list_attributes(value: object) -> list[object]:
     return list(getattr(value, "__dict__", {}).values())
-
-
-def has_row_numbers_as_ids(dataset: Any, sample_ids: Iterable[object]) -> bool:
-    """Return whether `sample_ids`, or the ids of a base dataset, count rows instead of naming samples."""
-    base_ids = (getattr(base, "sample_ids", None) for base in iterate_base_datasets(dataset))
-    return any(ids is not None and _are_row_numbers(ids) for ids in (sample_ids, *base_ids))
-
-
-def _are_row_numbers(ids: Iterable[object]) -> bool:
-    """Return whether most of `ids` are no file names, and differ from another one by a number below 100."""
-    patterns_by_id = [
-        {(text[: m.start()], int(m[0]) // 100, text[m.end() :]) for m in re.finditer(r"\d+", text)}
-        for text in sorted(map(str, ids))[:COMPARED_ID_COUNT]
-        if not _FILE_SUFFIX.search(text)
-    ]
-    counts = Counter(pattern for patterns in patterns_by_id for pattern in patterns)
-    numbered_count = sum(any(counts[pattern] > 1 for pattern in patterns) for patterns in patterns_by_id)
-    return 2 * numbered_count > len(patterns_by_id)

@@ -3,28 +3,28 @@
 import asyncio
 import contextlib
 import dataclasses
-import functools
+import gc
 import time
 from collections.abc import Callable, Iterator, Sequence
-from typing import Any
+from typing import Any, TypeVar
 
+import numpy as np
 from torch.utils.data import Dataset
 
-from gpsl.client.datasets.load_scopes import LoadScopes
-from gpsl.client.datasets.row_fingerprints import RowFingerprints
+from gpsl.client.datasets.fingerprints import RowHasher, compute_signature
+from gpsl.client.datasets.interruption import Interruptions
 from gpsl.client.datasets.row_reader import RowReader, convert_base_exception
-from gpsl.client.datasets.sample_search import compute_signature
-from gpsl.client.datasets.task_snapshot import MAX_DEPTH, TaskSnapshot, TaskSnapshots
 from gpsl.client.passes.engine import ClientEngine
 from gpsl.data.dicom_patients import track_header_reads
 from gpsl.data.labels_file import LabelsFile, track_labels_files
+from gpsl.errors import GpslError
 from gpsl.heap import map_large_allocations
 from gpsl.model.randomness import encode_generator_states, seed_generators
 from gpsl.model.split_rules import select_split_rules
 from gpsl.model.task import ClientContext, Task
+from gpsl.sampling.draws import Array
 
-MAX_CLIENTS_FOR_DEEP_SNAPSHOT = 16
-"""Each simulated client would copy the containers of all others, so above this only attributes are copied."""
+T = TypeVar("T")
 
 
 @dataclasses.dataclass
@@ -40,14 +40,15 @@ class DatasetSource:
     """Whether the client keeps a split of 0.5.0, even if a later release has started the run."""
     has_indexed_parts: bool = False
     """See `SplitRules`. A run inherits it with its initial weights."""
-    scopes: LoadScopes = dataclasses.field(default_factory=LoadScopes)
+    interruptions: Interruptions = dataclasses.field(default_factory=lambda: Interruptions(lambda: True))
+    release_dataset: Callable[[], None] = lambda: None
+    """The holder of the last training dataset drops it in this function, before each `load_dataset` call."""
     labels_files: list[LabelsFile] = dataclasses.field(default_factory=list)
     """Those that the last `load_dataset` call has opened."""
     last_labeled_load: tuple[Dataset[Any], list[LabelsFile]] | None = None
     """The result and the `labels_files` of the last successful `load_dataset` call that has opened any."""
-    snapshots: TaskSnapshots = dataclasses.field(default_factory=TaskSnapshots)
-    last_snapshot: TaskSnapshot | None = None
-    """The Task's variables after the last `load_dataset` call, if that has opened a labels file."""
+    _fingerprints: dict[bool, Array] = dataclasses.field(default_factory=dict)
+    """The last result of `hash_dataset`, by its `is_validation`."""
     _is_validation_random: bool = False
     """Whether `load_validation_dataset` itself has drawn random numbers."""
     _deterministic_epoch: int | None = None
@@ -87,21 +88,23 @@ class DatasetSource:
             previous.is_split_random,
             previous._is_validation_random,
         )
-        self.last_labeled_load = self.last_labeled_load or previous.last_labeled_load
-        self.snapshots = previous.snapshots  # Both instances have the same module variables.
         self.engine.modified_dataset_types |= previous.engine.modified_dataset_types
-        self._last_epoch = previous._last_epoch if previous.is_last_loaded(previous._last_epoch) else None
-        if not self.engine.load_count:
-            self.engine.last_loaded_epoch = previous.engine.last_loaded_epoch
 
     def load_training_dataset(self, epoch: int) -> Dataset[Any]:
-        validation = self._try_load_validation_dataset() if epoch and not self.is_split_random else None
-        seed_epoch = self._get_seed_epoch(epoch)
+        """`load_dataset` may store the rest of a `random_split` for `load_validation_dataset`."""
+        is_split_unknown = epoch and not self.is_split_random and self._deterministic_epoch is None
+        signature = self._hash_validation_dataset() if is_split_unknown else None
+        seed_epoch = self.get_seed_epoch(epoch)
         dataset, is_random = self.call_load_dataset(epoch, seed_epoch)
         self._deterministic_epoch = None if is_random else epoch
-        # `load_dataset` may store the rest of a `random_split` for `load_validation_dataset`.
-        if seed_epoch and is_random and validation is not None and self._is_validation_changed(validation):
+        if (
+            seed_epoch
+            and is_random
+            and signature
+            and self._hash_validation_dataset() not in (None, signature)
+        ):
             self.is_split_random = True
+            del dataset
             dataset, _ = self.call_load_dataset(epoch, 0)
         return dataset
 
@@ -109,26 +112,8 @@ class DatasetSource:
         """Return whether loading `epoch` from another epoch's random state may give another order."""
         return not self.is_split_random and epoch != self._deterministic_epoch
 
-    def load_in_previous_order(self, epoch: int) -> Dataset[Any]:
-        """Load `epoch` from the previous epoch's random state."""
-        dataset, _ = self.call_load_dataset(epoch, epoch - 1)
-        self._last_epoch = None
-        return dataset
-
     def is_last_loaded(self, epoch: int | None) -> bool:
         return self.engine.last_loaded_epoch == self._last_epoch == epoch
-
-    def set_last_loaded(self, epoch: int) -> None:
-        self.engine.last_loaded_epoch = self._last_epoch = epoch
-
-    def bind_load(self, epoch: int) -> Callable[[], Dataset[Any]]:
-        """Return a function that repeats the calls that have just opened `epoch`."""
-        return functools.partial(self._repeat_load, epoch, self._get_seed_epoch(epoch))
-
-    def _repeat_load(self, epoch: int, seed_epoch: int) -> Dataset[Any]:
-        dataset, _ = self.call_load_dataset(epoch, seed_epoch)
-        self._try_load_validation_dataset()
-        return dataset
 
     def invalidate_task_datasets(self) -> None:
         """Make the next `restore_task_datasets` call `load_dataset`."""
@@ -139,24 +124,37 @@ class DatasetSource:
         if self.has_validation and self.client_index not in self.engine.loaded_clients:
             epoch = self.engine.last_loaded_epoch or 0  # Any other would make training repeat its load.
             with contextlib.suppress(Exception):  # Training reports the error.
-                self.call_load_dataset(epoch, self._get_seed_epoch(epoch) if self._last_epoch == epoch else 0)
+                self.call_load_dataset(epoch, self.get_seed_epoch(epoch) if self._last_epoch == epoch else 0)
 
     def load_validation_dataset(self) -> Dataset[Any] | None:
         self.restore_task_datasets()
-        return self._call_load_validation_dataset()
+        return self._retry_after_collection(self._call_load_validation_dataset)
 
     def call_load_dataset(self, epoch: int, seed_epoch: int) -> tuple[Dataset[Any], bool]:
         """Return the dataset, and whether loading it drew random numbers."""
+        self.release_dataset()
+        return self._retry_after_collection(lambda: self._call_load_dataset(epoch, seed_epoch))
+
+    def _retry_after_collection(self, call: Callable[[], T]) -> T:
+        """A reference cycle may keep a released dataset's database open, which the Task must open again."""
+        has_loaded = self.call_count > 0
+        try:
+            return call()
+        except Exception as error:
+            if isinstance(error, GpslError | OSError) or self.has_shared_task or not has_loaded:
+                raise
+        gc.collect()
+        return call()
+
+    def _call_load_dataset(self, epoch: int, seed_epoch: int) -> tuple[Dataset[Any], bool]:
         task, initial_states = self.engine.task, self._seed_construction(seed_epoch)
         attributes = dict(vars(task))
         self._last_epoch, self.engine.last_loaded_epoch = None, epoch
         self.engine.load_count += 1
-        max_depth = self._get_snapshot_depth()
         with (
             self.report_duration(),
             select_split_rules(self.has_former_split, self.has_indexed_parts, self.context.data_dir),
             track_labels_files() as self.labels_files,
-            self.snapshots.track_changes(task, max_depth),
             self.engine.forbid_weight_changes("load_dataset"),
             self.engine.server_values.forbid_changes("load_dataset"),
             map_large_allocations(),
@@ -165,7 +163,6 @@ class DatasetSource:
         self._last_epoch = epoch
         if self.labels_files:
             self.last_labeled_load = dataset, self.labels_files
-        self.last_snapshot = self.snapshots.create_snapshot(task, max_depth) if self.labels_files else None
         if any(attributes.get(name, value) is not value for name, value in vars(task).items()):
             self.engine.loaded_clients.clear()
         self.engine.loaded_clients.add(self.client_index)
@@ -178,7 +175,6 @@ class DatasetSource:
             with (
                 self.report_duration(),
                 select_split_rules(self.has_former_split, self.has_indexed_parts, self.context.data_dir),
-                self.snapshots.track_changes(self.engine.task, self._get_snapshot_depth(), is_reverted=False),
                 self.engine.server_values.forbid_changes("load_validation_dataset"),
                 map_large_allocations(),
             ):
@@ -189,13 +185,11 @@ class DatasetSource:
             self._is_validation_random |= self._encode_states() != initial_states
             self.is_split_random |= self._is_validation_random
 
-    def _get_snapshot_depth(self) -> int:
-        return MAX_DEPTH if len(self.engine.client_indices) <= MAX_CLIENTS_FOR_DEEP_SNAPSHOT else 0
-
-    def open_fingerprints(self, reader: RowReader, is_validation: bool = False) -> RowFingerprints:
-        """`reader` has the validation dataset, or the training dataset that was loaded last."""
-        name = f"{'validation' if is_validation else 'training'}-{self.engine.last_loaded_epoch}"
-        return self.scopes.open_fingerprints(reader, name, self.call_count)
+    def hash_dataset(self, reader: RowReader, is_validation: bool) -> Array:
+        """Return the fingerprint of each row of `reader`, for a comparison of the two datasets."""
+        rows, known = np.arange(reader.row_count), self._fingerprints.get(is_validation)
+        self._fingerprints[is_validation] = RowHasher(reader).hash_dataset(rows, known, timeout_factor=1)
+        return self._fingerprints[is_validation]
 
     def get_sample_ids(self, dataset: Dataset[Any]) -> Sequence[str] | None:
         with self.report_duration(), self.engine.server_values.forbid_changes("get_sample_ids"):
@@ -216,7 +210,7 @@ class DatasetSource:
             yield
         report_progress()
 
-    def _get_seed_epoch(self, epoch: int) -> int:
+    def get_seed_epoch(self, epoch: int) -> int:
         return 0 if self.is_split_random else epoch
 
     def _seed_construction(self, epoch: int) -> bytes:
@@ -230,18 +224,16 @@ class DatasetSource:
             self.engine.task_generators.seed_paths(self.engine.unseeded_generator_paths, *keys)
         return self._encode_states()
 
-    def _try_load_validation_dataset(self) -> Dataset[Any] | None:
+    def try_load_validation_dataset(self) -> Dataset[Any] | None:
         with contextlib.suppress(Exception):  # An evaluation reports the error, and training continues.
-            return self.load_validation_dataset()
+            return self.load_validation_dataset() if self.has_validation else None
         return None
 
-    def _is_validation_changed(self, previous: Dataset[Any]) -> bool:
-        if (current := self._try_load_validation_dataset()) is None or current is previous:
-            return False
-        first, second = (
-            compute_signature(RowReader(dataset, self.engine)) for dataset in (previous, current)
-        )
-        return first != second
+    def _hash_validation_dataset(self) -> tuple[int, bytes] | None:
+        if (dataset := self.try_load_validation_dataset()) is None:
+            return None
+        reader = RowReader(dataset, self.engine)
+        return reader.row_count, compute_signature(reader).tobytes()
 
     def _encode_states(self) -> bytes:
         return encode_generator_states() + self.engine.task_generators.encode_states()

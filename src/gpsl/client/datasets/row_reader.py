@@ -38,8 +38,6 @@ from gpsl.sampling.draws import Array
 PROBE_TIMEOUT_FRACTION = 0.01
 """Of `departure_timeout_s`. A client sends no heartbeat while it loads samples to check its data."""
 MIN_BASE_TIMEOUT_S = 60.0
-PART_PROBE_KEY = "part probe"
-"""A load with this key ignores the paths of private generators, which contain the index of their part."""
 
 
 class RowReader:
@@ -99,9 +97,14 @@ class RowReader:
             )
         return batch[0], batch[1]
 
-    def adopt_generators(self, inner_reader: "RowReader") -> None:
-        """Seed as `inner_reader`, whose dataset this one wraps. A seed depends on the generator's path."""
-        self._generators = inner_reader._generators
+    def stop_processes(self) -> None:
+        """Make the loader processes copy the dataset again, which a call of the Task may have changed."""
+        self._parallel_loads.stop_processes()
+
+    def release_dataset(self) -> None:
+        """Drop the dataset, so that it can close its files. Every later load fails."""
+        self.stop_processes()
+        self.dataset, self._generators, self._parallel_loads.max_process_count = (), PrivateGenerators(()), 0
 
     def encode_random_states(self) -> bytes:
         """Return a value that changes with each random number that the dataset draws."""
@@ -116,11 +119,10 @@ class RowReader:
         return states != self.encode_random_states()
 
     def _seed_generators(self, keys: tuple[int | str, ...]) -> None:
-        shares_seed = keys == ("probe",)  # The ledgers of stored runs hold content probes.
-        seed = self._generators.seed_all_equally if keys == (PART_PROBE_KEY,) else self._generators.seed_all
+        shares_seed = keys == ("probe",)  # The ledgers of stored runs hold hashes of such loads.
         keys = (self.engine.training.seed, "dataset", *keys)
         seed_generators(self.engine.device, *keys, shares_seed=shares_seed)
-        seed(*keys)
+        self._generators.seed_all(*keys)
 
     def _list_jobs(self, rows: Array, keys: Keys) -> list[Job]:
         if not self._has_sample_jobs:

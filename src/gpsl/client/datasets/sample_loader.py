@@ -62,8 +62,6 @@ class SampleLoader(RowReader):
         super().__init__(dataset, engine)
         self.layout: Layout | None = None
         self.chunk_size = engine.training.client_chunk_size or 1
-        self.is_random: bool | None = None
-        """Whether `load_checked_rows` has drawn a random number. None until it has tested that."""
         self._sample_shapes: list[torch.Size] | None = None
         bases = iterate_base_datasets(dataset)
         self._stores_samples = any(
@@ -111,13 +109,9 @@ class SampleLoader(RowReader):
         with cache_pixels() if self._stores_samples else contextlib.nullcontext():
             batch = self.load_rows(rows, *keys)
             if self._parallel_loads.start_if_worthwhile():  # The loader processes check their own copies.
-                self.is_random = self.is_random or self.has_drawn(*keys)
                 self.raise_if_modified()
-            elif self._stores_samples or self.is_random is False:
-                has_drawn = self.has_drawn(*keys)
-                self.is_random = self.is_random or has_drawn
-                if self._stores_samples:
-                    self._compare_loads(batch, rows, keys, has_drawn)
+            elif self._stores_samples:
+                self._compare_loads(batch, rows, keys, self.has_drawn(*keys))
         return batch
 
     def raise_if_modified(self) -> None:

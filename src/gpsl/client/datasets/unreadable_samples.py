@@ -7,11 +7,9 @@ from typing import NamedTuple
 
 import numpy as np
 
+from gpsl.client.datasets.manifest import MISSING
 from gpsl.client.datasets.open_epochs import EpochData, OpenEpochs
 from gpsl.client.datasets.sample_errors import find_unreadable_ranges, measure_burst
-from gpsl.client.datasets.sample_list import (
-    MISSING_ROW,
-)
 from gpsl.client.passes.chunks import Chunk
 from gpsl.data.dicom_patients import has_readable_patient
 from gpsl.errors import DataError
@@ -120,7 +118,7 @@ def _measure_burst(
     burst_size = measure_burst(data.is_unreadable, data.committed_list.sample_count, indices, requested_count)
     if not all(epochs.select_epoch(other).is_unreadable(index) for other, index in failures):
         raise DataError("samples were unreadable for a moment")  # An outage ended during the probes.
-    if burst_size and data.allocation and MISSING_ROW in data.committed_list.get_rows(np.array(indices)):
+    if burst_size and data.allocation and MISSING in data.committed_list.get_rows(np.array(indices)):
         data.failed_requests.add(identity)
         if time.monotonic() >= data.reload_at:
             epochs.discard_epoch(data.epoch)
@@ -132,7 +130,7 @@ def _raise_if_patients_restored(epochs: OpenEpochs, failures: list[tuple[EpochDa
     data_by_epoch = {
         data.epoch: data
         for data, index in failures
-        if data.unavailable_paths and data.committed_list.get_rows(np.array(index)).item() == MISSING_ROW
+        if data.unavailable_paths and data.committed_list.get_rows(np.array(index)).item() == MISSING
     }
     for epoch, data in data_by_epoch.items():
         if has_readable_patient(data.unavailable_paths):

@@ -191,6 +191,8 @@ def load_chunk(epochs: OpenEpochs, chunk: Chunk, images: dict[int, ImageSize]) -
         raise_if_host_error(error)
         raise UnreadableChunkError from error
     _, inputs, labels, digests, magnitude, label_magnitude = loaded
+    if not batch and not epochs.verify_samples(data, chunk.dataset_rows, (inputs, labels)):
+        return load_chunk(epochs, chunk._replace(early_batch=None), images)
     images.update(digests)
     if digests and not batch:
         epochs.splits.record_loaded_rows(loader.dataset, chunk.dataset_rows, digests)
@@ -203,9 +205,6 @@ def load_chunk(epochs: OpenEpochs, chunk: Chunk, images: dict[int, ImageSize]) -
     label_magnitude = data.label_magnitude or label_magnitude * labels.is_floating_point()
     if (limit := data.allocation.max_label_magnitude) and label_magnitude > limit:
         raise InputOutlierError("labels", label_magnitude, limit)
-    if data.use_log and not batch:
-        epochs.orders.restore_use_log(data.use_log, data.allocation, data.order, chunk.indices)
-        data.use_log.add_samples(loader, data.committed_list, chunk.indices.tolist(), (inputs, labels))
     return inputs, labels
 
 

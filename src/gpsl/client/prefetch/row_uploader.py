@@ -127,8 +127,6 @@ class RowUploader:
             epochs.splits.trained_images.add_uploaded_images(
                 images, data.epoch, rows.first_rank, rows.stop_rank
             )
-        if data.use_log:
-            data.use_log.save_entries()
         self._rechecker.add_chunk(data.epoch, rows.state)
         now = time.monotonic()
         expires_at = now + max(MIN_RETENTION_S, RETENTION_FACTOR * (now - started_at))

@@ -10,10 +10,10 @@ from typing import Any
 import numpy as np
 
 from gpsl.client.datasets.dataset_source import DatasetSource
-from gpsl.client.datasets.sample_keys import (
+from gpsl.client.datasets.sample_ids import hash_texts
+from gpsl.client.validation.sample_keys import (
     INPUT_FORMAT,
     find_base,
-    hash_texts,
     list_group_keys,
     list_keys_of_groups,
     list_sample_ids,

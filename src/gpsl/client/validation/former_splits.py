@@ -7,12 +7,17 @@ import msgspec
 from torch.utils.data import Subset
 
 from gpsl.client.datasets.dataset_source import DatasetSource
-from gpsl.client.datasets.sample_search import Signature, compute_input_digests
+from gpsl.client.datasets.fingerprints import compute_fingerprints
 from gpsl.client.state_file import StateFile
 from gpsl.client.validation.split_listing import SplitListing
 from gpsl.sampling.draws import Array
 
 FORMER_SPLITS_DIRECTORY_NAME = "validation-splits"
+
+
+class Signature(msgspec.Struct, frozen=True, array_like=True):
+    row_count: int = 0
+    fingerprints: dict[int, bytes] = {}
 
 
 class FormerSplit(msgspec.Struct, frozen=True, array_like=True):
@@ -41,8 +46,10 @@ class FormerSplit(msgspec.Struct, frozen=True, array_like=True):
         if (ids := source.get_sample_ids(reader.dataset)) is not None:
             return keys[[str(sample_id) in self.validation_keys for sample_id in ids]]
         fingerprints = self.validation_signature.fingerprints
-        digests = compute_input_digests(reader, list(fingerprints))
-        if not all(fingerprints[row].startswith(digest) for row, digest in digests.items()):
+        current = zip(
+            fingerprints.values(), compute_fingerprints(reader, list(fingerprints))[:, :1], strict=True
+        )
+        if not all(former.startswith(key.tobytes()) for former, key in current if key.any()):
             return keys[:0]
         if self.validation_keys and isinstance(reader.dataset, Subset):
             return keys[[str(int(index)) in self.validation_keys for index in reader.dataset.indices]]

@@ -7,8 +7,8 @@ Other ids may name different samples in different parts, so their keys are never
 
 import numpy as np
 
-from gpsl.client.datasets.sample_keys import INPUT_FORMAT
-from gpsl.client.validation.key_sets import find_members, sort_distinct_keys
+from gpsl.client.datasets.key_sets import find_members, sort_distinct_keys
+from gpsl.client.validation.sample_keys import INPUT_FORMAT
 from gpsl.client.validation.split_listing import SplitListing
 from gpsl.sampling.draws import Array
 

@@ -13,7 +13,7 @@ import torch
 from torch.utils._pytree import tree_leaves
 
 from gpsl.client.datasets.dataset_source import DatasetSource
-from gpsl.client.datasets.sample_keys import list_group_keys, list_keys_of_groups, list_sample_ids
+from gpsl.client.validation.sample_keys import list_group_keys, list_keys_of_groups, list_sample_ids
 from gpsl.ledger.sample_results import GROUP_COUNT, KEY_BYTES
 from gpsl.model.sample_groups import read_split_groups
 from gpsl.model.tensors import encode_tensor

@@ -16,9 +16,10 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
-from gpsl.client.datasets.sample_keys import INPUT_FORMAT, UNREADABLE_KEY, SampleIds
-from gpsl.client.validation.key_sets import find_members
+from gpsl.client.datasets.key_sets import find_members
+from gpsl.client.datasets.manifest import UNREADABLE_KEY
 from gpsl.client.validation.moved_images import map_moved_keys
+from gpsl.client.validation.sample_keys import INPUT_FORMAT, SampleIds
 from gpsl.client.validation.split_listing import KeyKind, SplitListing
 from gpsl.protocol.validation_skips import SkipCause
 from gpsl.sampling.draws import Array
@@ -148,11 +149,6 @@ class SplitHistory(msgspec.Struct, frozen=True):
     def _find_generation(self, step: float) -> int:
         """After a restore of the replicas, a later generation may have a lower step."""
         return max((index for index, first in enumerate(self.steps) if first < step), default=-1)
-
-    def find_unlisted_admissions(self, used_keys: Array) -> Array:
-        """Return the admitted ones of `used_keys` that no generation has as a training key."""
-        keys = self._admitted["key"][find_members(self._admitted["key"], used_keys)]
-        return keys[~find_members(keys, self._trained["key"])] if len(keys) else keys
 
     def has_listed(self, keys: Array) -> bool:
         return bool(np.isin(keys, np.frombuffer(self.encoded_listed_keys, "<u8")).all())

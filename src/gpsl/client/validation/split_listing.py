@@ -5,7 +5,7 @@ The first of these that applies to the two datasets excludes an overlap:
 - `ids`: both have sample ids. For `Subset`s of one base (`base_ids`), a part of it may reuse another's ids.
   Separate datasets that number their rows from the same start count as having none.
 - `base_indices`: both are `Subset`s of one base. A validation sample's key is its input, as rows can shift.
-- `inputs`: neither has random inputs, few samples share theirs, and all of them are compared.
+- `inputs`: few samples share their content ids, and neither dataset is an augmented copy of the other.
 If none applies, every validation sample may be a training sample.
 """
 
@@ -17,23 +17,25 @@ from typing import Any, Literal
 import numpy as np
 from torch.utils.data import Dataset
 
-from gpsl.client.datasets.dataset_layers import has_row_numbers_as_ids
 from gpsl.client.datasets.dataset_source import DatasetSource
-from gpsl.client.datasets.row_fingerprints import RandomInputsError
-from gpsl.client.datasets.row_reader import MIN_BASE_TIMEOUT_S, RowReader
-from gpsl.client.datasets.sample_keys import (
-    UNREADABLE_KEY,
-    SampleIds,
+from gpsl.client.datasets.fingerprints import (
     SlowDatasetError,
+    compute_fingerprints,
+    compute_signature,
+)
+from gpsl.client.datasets.key_sets import find_members, sort_distinct_keys
+from gpsl.client.datasets.manifest import UNREADABLE_KEY
+from gpsl.client.datasets.row_reader import RowReader
+from gpsl.client.datasets.sample_ids import hash_texts
+from gpsl.client.validation.sample_keys import (
+    SampleIds,
     contains_held_out_dataset,
     find_base,
-    hash_texts,
+    has_row_numbers_as_ids,
     is_held_out,
     list_group_keys,
     list_sample_ids,
 )
-from gpsl.client.datasets.sample_search import compute_signature
-from gpsl.client.validation.key_sets import find_members, sort_distinct_keys
 from gpsl.data.labels_file import hash_loaded_patients
 from gpsl.errors import TaskError
 from gpsl.protocol.validation_skips import SkipCause
@@ -44,6 +46,7 @@ ID_KINDS = ("ids", "base_ids")
 BASE_KINDS = ("base_ids", "base_indices")
 MAX_REPEATED_INPUT_FRACTION = 0.01
 """If more validation samples have the input of several training samples, skipping them biases the metrics."""
+_RANDOMNESS_PROBE_ROWS = 8
 _NO_KEYS = hash_texts(())
 
 
@@ -93,14 +96,18 @@ def list_split(
     training: Dataset[Any],
     validation: Dataset[Any] | None,
     previous_kind: KeyKind | None = None,
+    training_fingerprints: Array | None = None,
 ) -> SplitListing:
-    """`previous_kind` is that of the last listing with validation samples. An empty dataset keeps it."""
+    """`previous_kind` is that of the last listing with validation samples. An empty dataset keeps it.
+
+    `training_fingerprints` saves a pass over `training`.
+    """
     if contains_held_out_dataset(training):
         raise TaskError(
             "load_dataset returns samples of a dataset with is_held_out = True; set that attribute only on "
             "a validation dataset that training does not read"
         )
-    listing = _list_samples(source, training, validation, previous_kind)
+    listing = _list_samples(source, training, validation, previous_kind, training_fingerprints)
     with source.report_duration():
         listing.patient_digests = hash_loaded_patients(source.labels_files)
         listing.training_groups = list_group_keys(training)  # A later evaluation needs those of removed rows.
@@ -115,6 +122,7 @@ def _list_samples(
     training: Dataset[Any],
     validation: Dataset[Any] | None,
     previous_kind: KeyKind | None,
+    training_fingerprints: Array | None,
 ) -> SplitListing:
     training_reader = open_reader(source, training)
     reader = None if validation is None else open_reader(source, validation)
@@ -155,21 +163,19 @@ def _list_samples(
     listing.kind = "base_indices" if has_one_base else "inputs"
     listing.validation = SampleIds.from_keys(hash_texts(range(row_count)))
     listing.is_overlapping = np.ones(row_count, bool)
-    timeout_s = get_pass_timeout_s(training_reader)
     try:
-        keys = _NO_KEYS
-        if reader:
-            fingerprints = source.open_fingerprints(reader, is_validation=True)
-            keys = fingerprints.compute_input_keys(timeout_s, allows_random=has_one_base)
+        fingerprints = source.hash_dataset(reader, is_validation=True) if reader else _NO_KEYS.reshape(0, 2)
+        keys = fingerprints[:, 0]
         if has_one_base:
             rows_digest = hashlib.sha256(base_rows.tobytes()).digest()
-            signature = hash_texts([(compute_signature(training_reader), rows_digest)])
+            signature = hash_texts([(compute_signature(training_reader).tobytes(), rows_digest)])
             listing.training = SampleIds.from_keys(np.concatenate([signature, ~keys[keys != UNREADABLE_KEY]]))
             listing.validation = SampleIds.from_keys(keys)
             listing.is_overlapping = np.isin(other_rows, base_rows)
         elif source.has_validation:
-            fingerprints = source.open_fingerprints(training_reader)
-            training_keys = fingerprints.compute_input_keys(timeout_s, allows_random=False)
+            if training_fingerprints is None:
+                training_fingerprints = source.hash_dataset(training_reader, is_validation=False)
+            training_keys = training_fingerprints[:, 0]
             listing.training = SampleIds.from_inputs(training_keys[training_keys != UNREADABLE_KEY])
             listing.validation = SampleIds.from_inputs(keys)
             distinct_rows = np.unique(base_rows, return_index=True)[1]  # Oversampling repeats a sample.
@@ -177,10 +183,15 @@ def _list_samples(
             repeated_keys = values[(counts > 1) & (values != UNREADABLE_KEY)]
             if np.isin(keys, repeated_keys).sum() > max(MAX_REPEATED_INPUT_FRACTION * row_count, 1):
                 listing.problem = "repeated_inputs"
+            elif (
+                reader
+                and len(base) == len(other_base)
+                and _have_same_labels(base_rows, training_fingerprints, other_rows, fingerprints)
+                and any(map(_has_random_inputs, (training_reader, reader)))
+            ):
+                listing.problem = "random_inputs"
             else:
                 listing.is_overlapping = find_members(keys, listing.training.keys)
-    except RandomInputsError:
-        listing.problem = "random_inputs"
     except SlowDatasetError:
         listing.problem = "slow_inputs"
     return listing
@@ -197,9 +208,18 @@ def _have_row_numbers(
     return has_row_numbers_as_ids(find_base(dataset)[0], () if ids is None else ids)
 
 
-def get_pass_timeout_s(reader: RowReader) -> float:
-    """Return how long a pass over all samples may delay an epoch."""
-    return max(reader.engine.departure_timeout_s, MIN_BASE_TIMEOUT_S)
+def _have_same_labels(rows: Array, fingerprints: Array, other_rows: Array, other_fingerprints: Array) -> bool:
+    """Return whether two datasets share rows of their bases, and each of those has one label in both."""
+    _, offsets, other_offsets = np.intersect1d(rows, other_rows, return_indices=True)
+    labels, other_labels = fingerprints[offsets, 1], other_fingerprints[other_offsets, 1]
+    is_readable = (labels != UNREADABLE_KEY) & (other_labels != UNREADABLE_KEY)
+    return bool(is_readable.any() and (labels == other_labels)[is_readable].all())
+
+
+def _has_random_inputs(reader: RowReader) -> bool:
+    rows = range(min(reader.row_count, _RANDOMNESS_PROBE_ROWS))
+    inputs = [compute_fingerprints(reader, [row], f"{seed} {row}")[0, 0] for seed in "ab" for row in rows]
+    return inputs[: len(rows)] != inputs[len(rows) :]
 
 
 def open_reader(source: DatasetSource, dataset: Dataset[Any]) -> RowReader:

@@ -20,27 +20,30 @@ from msgspec.structs import replace
 from torch.utils.data import Dataset
 
 from gpsl.client.datasets.dataset_source import DatasetSource
+from gpsl.client.datasets.fingerprints import (
+    SlowDatasetError,
+    compute_fingerprints,
+    get_pass_timeout_s,
+    iterate_chunks,
+)
+from gpsl.client.datasets.key_sets import find_members
 from gpsl.client.datasets.row_reader import RowReader
-from gpsl.client.datasets.sample_keys import INPUT_FORMAT, SlowDatasetError, iterate_chunks, list_sample_ids
-from gpsl.client.datasets.sample_search import compute_input_digests
 from gpsl.client.records import read_invalidated_ranges, read_previous_run_ids
 from gpsl.client.state_file import StateFile, StateFileError
 from gpsl.client.validation.former_splits import FORMER_SPLITS_DIRECTORY_NAME, FormerSplit, read_former_split
-from gpsl.client.validation.key_sets import find_members
 from gpsl.client.validation.lineage import Lineage, RunOrigin, find_lineage
 from gpsl.client.validation.moved_images import add_moved_keys
+from gpsl.client.validation.sample_keys import INPUT_FORMAT, list_sample_ids
 from gpsl.client.validation.split_history import SplitHistory
 from gpsl.client.validation.split_listing import (
     ID_KINDS,
     KeyKind,
     SplitListing,
-    get_pass_timeout_s,
     list_split,
     open_reader,
 )
 from gpsl.client.validation.split_summary import SplitSummary
 from gpsl.client.validation.trained_images import TRAINED_IMAGES_DIRECTORY_NAME, TrainedImages
-from gpsl.client.validation.used_inputs import read_used_input_keys
 from gpsl.data.pixel_digests import ImageSize, PixelCollector
 from gpsl.errors import DataError
 from gpsl.model.loading import convert_task_errors
@@ -106,8 +109,8 @@ class SplitStore:
             lambda: read_invalidated_ranges(run_directory) if run_directory.exists() else (),
             is_synced,
         )
-        self._cached_keys: tuple[Dataset[Any], int, Array] | None = None
-        """A training dataset, the `call_count` of `source` at which it was listed, and its rows' keys."""
+        self._cached_keys: tuple[int, int, Array] | None = None
+        """The `id` of a training dataset, the `call_count` of `source` at its listing, and its rows' keys."""
         self._has_split_rules = False
         """Whether a stored history has determined the flags of `source`."""
         with contextlib.suppress(StateFileError):  # `load_training_dataset` reports it.
@@ -153,15 +156,17 @@ class SplitStore:
         source.has_former_split, source.has_indexed_parts = False, previous
         return False
 
-    def list_split(self, training: Dataset[Any]) -> SplitListing:
+    def list_split(self, training: Dataset[Any], fingerprints: Array | None = None) -> SplitListing:
         """Load the validation dataset too. If it fails, only an evaluation reports that."""
         kind = self._find_previous_kind(next(iter(self._read_file().versions), None), training)
         with contextlib.suppress(Exception):
             if self._source.has_validation:
-                return list_split(self._source, training, self._source.load_validation_dataset(), kind)
+                return list_split(
+                    self._source, training, self._source.load_validation_dataset(), kind, fingerprints
+                )
         with convert_task_errors("get_sample_ids"):
             try:
-                return list_split(self._source, training, None, kind)
+                return list_split(self._source, training, None, kind, fingerprints)
             except DataError as error:  # The host cannot load samples, which the leader may see.
                 data_error = error
         raise data_error
@@ -254,15 +259,13 @@ class SplitStore:
         version = self._find_version(context)
         return version.history if version else None
 
-    def find_unlisted_uses(self, history: SplitHistory) -> Array:
-        """Return the admitted inputs that training has loaded, from rows that changed after their hashing."""
-        return history.find_unlisted_admissions(read_used_input_keys(self._state_directory, self._run_name))
-
     def build_current_history(self, validation: Dataset[Any], context: SplitContext) -> SplitHistory:
         """Extend the history by the data as it is now, without storing that: no step trains on it."""
         training, stored = self._load_last_training_dataset(), self._find_version(context)
         kind = self._find_previous_kind(stored, training)
-        with self._source.scopes.open_scope(self._source.engine.last_loaded_epoch or 0, "evaluation"):
+        with self._source.interruptions.allow_interruption(
+            self._source.engine.last_loaded_epoch or 0, "evaluation"
+        ):
             listing = list_split(self._source, training, validation, kind)
         version = stored or self._begin_version(context, listing)
         step = context.step if stored else -1  # Without a history, the present data counts as trained.
@@ -480,7 +483,7 @@ class SplitStore:
         if not (ids := list_sample_ids(self._source, reader.dataset, False)):
             return
         with PixelCollector() as digests:  # A Task's own ids have no formats.
-            compute_input_digests(reader, range(min(reader.row_count, _PIXEL_PROBE_ROWS)))
+            compute_fingerprints(reader, range(min(reader.row_count, _PIXEL_PROBE_ROWS)))
         if digests or (ids.formats > INPUT_FORMAT).any():
             keys = ids.keys
             if listing.kind in ID_KINDS:  # A wrong labels file may list validation images, and never commit.
@@ -496,7 +499,7 @@ class SplitStore:
         try:
             for indices in iterate_chunks(len(lost_rows), get_pass_timeout_s(reader)):
                 with PixelCollector() as digests:
-                    rows = np.fromiter(compute_input_digests(reader, lost_rows[indices].tolist()), np.int64)
+                    rows = lost_rows[indices][compute_fingerprints(reader, lost_rows[indices]).any(axis=1)]
                 self.record_loaded_rows(reader.dataset, rows, digests)
                 failed_count += len(indices) - len(rows)
         except SlowDatasetError:
@@ -505,10 +508,10 @@ class SplitStore:
 
     def _list_row_keys(self, dataset: Any) -> Array:
         cached = self._cached_keys
-        if not cached or cached[0] is not dataset or cached[1] != self._source.call_count:
+        if not cached or cached[0] != id(dataset) or cached[1] != self._source.call_count:
             ids = list_sample_ids(self._source, dataset, False)
             keys = ids.keys if ids else np.zeros(len(dataset), np.uint64)
-            cached = self._cached_keys = dataset, self._source.call_count, keys
+            cached = self._cached_keys = id(dataset), self._source.call_count, keys
         return cached[2]
 
     def _load_last_training_dataset(self) -> Dataset[Any]:

@@ -15,10 +15,10 @@ from typing import Self
 import numpy as np
 from msgspec.structs import replace
 
+from gpsl.client.datasets.fingerprints import compute_fingerprints
+from gpsl.client.datasets.key_sets import sort_distinct_keys
+from gpsl.client.datasets.manifest import UNREADABLE_KEY
 from gpsl.client.datasets.row_reader import RowReader
-from gpsl.client.datasets.sample_keys import UNREADABLE_KEY
-from gpsl.client.datasets.sample_search import compute_input_digests
-from gpsl.client.validation.key_sets import sort_distinct_keys
 from gpsl.client.validation.split_history import SplitHistory
 from gpsl.client.validation.split_listing import SplitListing
 from gpsl.protocol.validation_skips import SummaryHeader
@@ -112,7 +112,8 @@ def _derive_input_salt(reader: RowReader | None, keys: Array) -> bytes:
     if reader is None or not reader.row_count or len(keys) < 2:
         return os.urandom(16)
     row = int(keys.argmin()) % reader.row_count
-    return compute_input_digests(reader, [row]).get(row) or os.urandom(16)
+    key = compute_fingerprints(reader, [row])[:, 0]
+    return key.tobytes() if key.any() else os.urandom(16)
 
 
 def _hash_buckets(keys: Array, salt: bytes, bucket_count: int) -> bytes:

@@ -17,8 +17,8 @@ import torch
 
 from gpsl.client.datasets.sample_errors import find_host_error
 from gpsl.client.datasets.sample_loader import SampleLoader
+from gpsl.client.datasets.sample_versions import hash_sample_versions
 from gpsl.client.passes.inputs import hash_batch
-from gpsl.client.prefetch.chunk_checksums import hash_sample_versions
 from gpsl.client.state_file import StateFile, StateFileError
 from gpsl.errors import GpslError
 from gpsl.protocol.client_messages import ValidationRequest

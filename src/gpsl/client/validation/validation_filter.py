@@ -5,16 +5,16 @@ import functools
 import numpy as np
 
 from gpsl.client.datasets.dataset_source import DatasetSource
-from gpsl.client.datasets.sample_keys import (
-    UNREADABLE_KEY,
-    compute_row_keys,
+from gpsl.client.datasets.fingerprints import RowHasher
+from gpsl.client.datasets.manifest import UNREADABLE_KEY
+from gpsl.client.datasets.sample_loader import SampleLoader
+from gpsl.client.validation.corrected_patients import find_rows_of_trained_patients
+from gpsl.client.validation.sample_keys import (
     find_base,
     is_held_out,
     list_group_keys,
     list_sample_ids,
 )
-from gpsl.client.datasets.sample_loader import SampleLoader
-from gpsl.client.validation.corrected_patients import find_rows_of_trained_patients
 from gpsl.client.validation.split_history import SplitHistory
 from gpsl.client.validation.split_listing import BASE_KINDS, ID_KINDS
 from gpsl.client.validation.split_store import SplitStore
@@ -42,7 +42,7 @@ class ValidationFilter:
     ) -> None:
         self.step = context.step
         self._source, self._store, self._loader, self._context = source, store, loader, context
-        self._is_history_current = False
+        self._hasher, self._is_history_current = RowHasher(loader), False
         self._call_count = source.call_count
         self._history: SplitHistory | None = None
         self._id_keys: Array | None = None
@@ -87,10 +87,8 @@ class ValidationFilter:
             return rows[:0], rows
         if self._call_count != self._source.call_count:  # The call may have reordered the dataset.
             self._set_history(self._history)
-        keys = compute_row_keys(self._loader, rows)[0][:, 0] if self._id_keys is None else self._id_keys[rows]
+        keys = self._hasher.hash_rows(rows)[:, 0] if self._id_keys is None else self._id_keys[rows]
         is_admitted, is_readable = self._history.find_admitted(keys, self.step), keys != UNREADABLE_KEY
-        if self._history.kind == "inputs":
-            is_admitted &= ~np.isin(keys, self._unlisted_uses)
         if not (self._is_history_current or self._history.has_listed(keys[is_readable & ~is_admitted])):
             self._set_history(None)
             return self.partition_rows(rows)
@@ -104,11 +102,6 @@ class ValidationFilter:
         if self._id_keys is not None:
             self._store.record_copies(self._id_keys[copies].tolist())
         return copies
-
-    @functools.cached_property
-    def _unlisted_uses(self) -> Array:
-        assert self._history
-        return self._store.find_unlisted_uses(self._history)
 
     def _has_used_rank(self, epoch: int, start_rank: int, stop_rank: int) -> bool:
         """Return whether a step may have used one of these ranks. An early upload alone must skip nothing."""
@@ -142,7 +135,5 @@ class ValidationFilter:
             return self._set_history(None)
         self._history = None if history.kind == "declaration" else history
         self._id_keys = ids.keys if ids else None
-        if is_current:
-            vars(self).pop("_unlisted_uses", None)
         self._is_history_current |= is_current
         self._call_count = self._source.call_count

@@ -10,13 +10,13 @@ import numpy as np
 
 from gpsl.client.datasets.dataset_layers import iterate_base_datasets
 from gpsl.client.datasets.dataset_source import DatasetSource
-from gpsl.client.datasets.sample_keys import describe_row
+from gpsl.client.datasets.fingerprints import compute_signature
 from gpsl.client.datasets.sample_loader import SampleLoader
-from gpsl.client.datasets.sample_search import compute_fingerprints, compute_signature, has_other_samples
 from gpsl.client.passes.byte_parts import join_parts
 from gpsl.client.passes.inputs import check_finite
 from gpsl.client.validation.corrected_patients import hash_patient_assignments
 from gpsl.client.validation.result_keys import ResultKeys
+from gpsl.client.validation.sample_keys import describe_row
 from gpsl.client.validation.split_store import SplitStore
 from gpsl.client.validation.upload_checksums import LoadedRows, UploadChecksums
 from gpsl.client.validation.validation_filter import ValidationFilter
@@ -53,7 +53,8 @@ class ValidationPass:
         self._keys: ResultKeys | None = None
         self._source, self._engine, self._splits = source, source.engine, splits
         self._filter: ValidationFilter | None = None
-        self._fingerprints: dict[int, bytes] = {}
+        self._signature: Array | None = None
+        """The fingerprints of some rows, if the dataset has no ids."""
         self._ids: list[str] = []
         self._load_count = 0
         self._labels_files: list[LabelsFile] = []
@@ -174,7 +175,8 @@ class ValidationPass:
         files = files or self._source.labels_files  # A wrapper may hide those of a stored split.
         self._labels_files, self._correction_count = files, sum(file.correction_count for file in files)
         self._cached_assignments = None
-        self._fingerprints, self._ids = compute_signature(loader).fingerprints, self._list_ids(loader)
+        self._ids = self._list_ids(loader)
+        self._signature = None if self._ids else compute_signature(loader)
         if self._salt is not None:
             self._keys = ResultKeys(self._source, dataset, self._salt)
         self._load_count = self._engine.load_count
@@ -192,8 +194,8 @@ class ValidationPass:
     def _check_order(self, loader: SampleLoader) -> None:
         """Raise if a `load_dataset` call during the evaluation has put other samples into its rows."""
         if self._load_count != self._engine.load_count:
-            current = compute_fingerprints(loader, list(self._fingerprints))
-            if has_other_samples(self._fingerprints, current) or self._list_ids(loader) != self._ids:
+            is_reordered = self._signature is not None and _has_other_samples(self._signature, loader)
+            if is_reordered or self._list_ids(loader) != self._ids:
                 raise DataError("load_dataset reordered the validation samples in place; shuffle a copy")
             self._load_count = self._engine.load_count
 
@@ -202,6 +204,13 @@ class ValidationPass:
             if (ids := self._source.get_sample_ids(loader.dataset)) is not None:
                 return list(map(str, ids))
         return []
+
+
+def _has_other_samples(signature: Array, loader: SampleLoader) -> bool:
+    """Return whether most inputs have changed, and a label too, which a normalization would keep."""
+    current = compute_signature(loader)
+    is_changed = (current != signature)[current.any(axis=1) & signature.any(axis=1)]
+    return bool(2 * is_changed[:, 0].sum() > len(is_changed) and is_changed.all(axis=1).any())
 
 
 def _load_untrained_rows(

@@ -19,17 +19,17 @@ class Allocation(msgspec.Struct, frozen=True, array_like=True):
     excluded: tuple[int, ...] = ()
     """Indices in the sample list that the head must avoid: the previous epoch's tail, and unreadable ones."""
     content_probes: bytes = b""
-    """Identifies the data behind the list; see `gpsl.client.datasets.content_probes`."""
+    """The hashes of the whole manifest; see `gpsl.client.datasets.manifest_store`."""
     max_input_magnitude: float | None = None
     """The client holds back a window with a larger input value."""
     max_label_magnitude: float | None = None
-    """The limit on a label's magnitude. No window trains while `ContentProbes.label_magnitude` is larger."""
+    """The limit on a label's magnitude. No window trains while `InputScale.label_magnitude` is larger."""
     head_indices: tuple[int, ...] = ()
     """The head's samples, if it was drawn from another sample list before a `ReopenEpoch`."""
     is_reordered: bool = False
     """Whether samples without ids have other indices than in the client's previous allocation."""
     probe_magnitude: float | None = None
-    """The largest input behind `content_probes`. None in the allocations of 0.4.0 and earlier."""
+    """The largest probed input value. None in the allocations of 0.4.0 and earlier."""
     head_ranks: tuple[int, ...] = ()
     """The rank of each head position; see `gpsl.sampling.ranks`. Empty if the leader did not know them."""
 

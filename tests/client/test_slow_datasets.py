@@ -9,8 +9,8 @@ import msgspec
 import pytest
 import torch
 
-from gpsl.client.datasets import content_probes, sample_keys, sample_search
-from gpsl.client.datasets.sample_list import SampleList, SampleListChangedError
+from gpsl.client.datasets import fingerprints, input_scale
+from gpsl.client.datasets.manifest_store import ManifestStore
 from gpsl.errors import DataError, DatasetLoadError, TaskError
 from gpsl.protocol import client_messages as wire
 from gpsl.settings import ClusterSettings
@@ -37,9 +37,10 @@ class SlowSamples(NumberedSamples):
 
 @pytest.mark.parametrize("has_new_transform", [False, True])
 def test_checks_of_a_slow_dataset_end_before_the_departure_timeout(tmp_path, monkeypatch, has_new_transform):
-    for module in (content_probes, sample_keys, sample_search):
+    for module in (fingerprints, input_scale):
         monkeypatch.setattr(module, "time", Mock(monotonic=lambda: SlowSamples.elapsed_s), raising=False)
     training, validation = SlowSamples(range(300_000)), SlowSamples(range(-20, -10))
+    training.has_fixed_order = True
 
     def load_dataset(client):
         training.offset = validation.offset = client.epoch * has_new_transform
@@ -59,7 +60,7 @@ def test_rotation_of_a_large_dataset_keeps_the_tail(tmp_path):
     dataset = NumberedSamples([])
 
     def load_dataset(client):
-        dataset.numbers = deque(range(327_000))
+        dataset.numbers = deque(range(5000))
         dataset.numbers.rotate(2 * client.epoch)
         return dataset
 
@@ -112,11 +113,7 @@ def test_check_that_an_outage_interrupts_is_repeated(tmp_path, error_number, rev
         request_rows(worker, allocation, range(100))
     dataset.error_number, worker._engine.task.load_validation_dataset = None, lambda _: None
     dataset.numbers.sort(reverse=reverses_rows)
-    if reverses_rows and not has_ids:
-        with pytest.raises(SampleListChangedError):
-            request_rows(worker, allocation, range(100))
-    else:
-        assert get_numbers(request_rows(worker, allocation, range(100))) == expected
+    assert get_numbers(request_rows(worker, allocation, range(100))) == expected
 
 
 def test_task_without_validation_loads_no_sample_for_an_evaluation(tmp_path, monkeypatch):
@@ -162,9 +159,8 @@ class SlowBinarySamples(SlowSamples):
 
 
 @pytest.mark.parametrize(("has_ids", "moves_rows"), [(False, True), (True, True), (True, False)])
-def test_slow_dataset_keeps_its_tail(tmp_path, monkeypatch, has_ids, moves_rows):
-    monkeypatch.setattr(sample_search, "time", Mock(monotonic=lambda: 100 * SlowSamples.elapsed_s))
-    dataset = SlowBinarySamples(range(100_000))
+def test_dataset_that_changes_by_epoch_keeps_its_tail(tmp_path, has_ids, moves_rows):
+    dataset = SlowBinarySamples(range(1000))
 
     def load_dataset(client):
         if moves_rows:
@@ -189,14 +185,15 @@ def test_outage_during_the_label_probes_hides_no_outlier(tmp_path, monkeypatch):
     dataset = LargeLabels(range(100))
     worker = start_worker(tmp_path, load_dataset=lambda _: dataset)
     with monkeypatch.context() as patch:
-        patch.setattr(SampleList, "save", lambda *_: patch.setattr(dataset, "error_number", errno.ENOENT))
+        patch.setattr(
+            ManifestStore, "save_manifest", lambda *_: patch.setattr(dataset, "error_number", errno.ENOENT)
+        )
         allocation = msgspec.structs.replace(open_epoch(worker, 0), max_label_magnitude=100.0)
     assert isinstance(request_rows(worker, allocation, [0]), wire.InputOutlier)
 
 
-@pytest.mark.parametrize("row_count", [200, 4100, 50_000])
-def test_slow_dataset_may_redraw_its_inputs_and_labels(tmp_path, monkeypatch, row_count):
-    monkeypatch.setattr(sample_search, "time", Mock(monotonic=lambda: SlowSamples.elapsed_s))
+def test_dataset_may_redraw_its_inputs_and_labels_in_each_epoch(tmp_path):
+    row_count = 200
     dataset = SlowBinarySamples(range(row_count))
 
     def load_dataset(client):

@@ -1,11 +1,7 @@
-"""Identifies the data behind a sample list, whose digest covers only ids or a count.
-
-A probe is one signed byte: a fixed random projection of one standardized input. Rounding and a change of
-scale do not affect it, and it tells nothing useful about the sample.
-"""
+"""Measures the scale of a client's inputs and labels, from which the leader derives `max_input_ratio`."""
 
 import contextlib
-import functools
+import random
 import statistics
 import time
 from typing import Any, NamedTuple
@@ -13,9 +9,8 @@ from typing import Any, NamedTuple
 import numpy as np
 import torch
 
-from gpsl.client.datasets.sample_list import SampleList
+from gpsl.client.datasets.manifest import SampleList
 from gpsl.client.datasets.sample_loader import SampleLoader
-from gpsl.client.datasets.sample_search import draw_rows
 from gpsl.client.passes.inputs import check_finite, iterate_tensors, measure_magnitude
 from gpsl.sampling.draws import Array
 
@@ -29,45 +24,47 @@ MAX_INPUT_PROBE_COUNT = 256
 MAX_INPUT_PROBE_BYTES = 2**18
 MIN_LARGE_INPUTS = 3
 MIN_NONZERO_LABELS = 3
-MAX_PROJECTED_VALUES = 2**14
-UNITS_PER_DEVIATION = 32
-TOLERANCE_UNITS = 2
-UNREADABLE = -128
 
 
-class ContentProbes(NamedTuple):
-    values: bytes
-    input_magnitude: float
+class InputScale(NamedTuple):
+    probe_magnitude: float = 0.0
     """The largest absolute value of the probed inputs, to two digits: the exact one is a sample's."""
-    label_magnitude: float
+    input_magnitude: float = 0.0
+    """`probe_magnitude`, or a larger value that recurs in other samples."""
+    label_magnitude: float = 0.0
     """The median of the samples' largest nonzero floating-point labels, which a rare value cannot raise."""
 
 
-def probe_content(loader: SampleLoader, samples: SampleList) -> ContentProbes:
-    indices = np.linspace(0, samples.sample_count - 1, min(samples.sample_count, PROBE_COUNT), dtype=int)
-    rows, values, magnitude = samples.get_rows(indices), [], 0.0
-    label_magnitudes = []
+def list_probe_rows(samples: SampleList) -> Array:
+    count = samples.sample_count
+    return samples.get_rows(np.linspace(0, count - 1, min(count, PROBE_COUNT), dtype=int))
+
+
+def measure_scale(loader: SampleLoader, samples: SampleList) -> InputScale:
+    rows, magnitude, label_magnitudes = list_probe_rows(samples), 0.0, list[float]()
     with loader.prefetch_rows(rows):
         for row in rows:
-            try:
+            with contextlib.suppress(Exception):  # Training reports the sample when it reaches it.
                 inputs, labels = check_finite(loader.load_rows(np.array([row]), "probe"))
-            except Exception:  # Training reports the sample when it reaches it.
-                values.append(UNREADABLE)
-            else:
-                values.append(_project_inputs(inputs))
                 magnitude = max(magnitude, measure_magnitude(inputs))
                 if labels.is_floating_point():  # An integer may be the index of any class.
                     label_magnitudes.append(measure_magnitude(labels))
     if 0 in label_magnitudes:
         label_magnitudes = _probe_nonzero_labels(loader, samples)
-    label_magnitude = statistics.median_low(label_magnitudes or [0.0])
-    return ContentProbes(np.array(values, np.int8).tobytes(), float(f"{magnitude:.2g}"), label_magnitude)
+    magnitude = float(f"{magnitude:.2g}")
+    input_magnitude = max(magnitude, _probe_recurring_magnitude(loader, samples))
+    return InputScale(magnitude, input_magnitude, statistics.median_low(label_magnitudes or [0.0]))
 
 
-def probe_recurring_magnitude(loader: SampleLoader, samples: SampleList) -> float:
+def draw_rows(rows: range, max_count: int) -> list[int]:
+    """Return a fixed random selection of `rows`. A stride could alias with a period of the data."""
+    return random.Random(0).sample(rows, min(len(rows), max_count))
+
+
+def _probe_recurring_magnitude(loader: SampleLoader, samples: SampleList) -> float:
     """Return the magnitude that `MIN_LARGE_INPUTS` probed inputs reach, to two digits.
 
-    The content probes are too few for a zero-inflated column. A single outlier cannot raise the result.
+    `PROBE_COUNT` samples are too few for a zero-inflated column. A single outlier cannot raise the result.
     """
     indices = np.array(draw_rows(range(samples.sample_count), MAX_INPUT_PROBE_COUNT), dtype=int)
     magnitudes, byte_count, deadline = [0.0] * MIN_LARGE_INPUTS, 0, time.monotonic() + loader.probe_timeout_s
@@ -78,19 +75,6 @@ def probe_recurring_magnitude(loader: SampleLoader, samples: SampleList) -> floa
             byte_count += sum(tensor.numel() * tensor.element_size() for tensor in iterate_tensors(inputs))
             magnitudes.append(measure_magnitude(inputs))
     return float(f"{sorted(magnitudes)[-MIN_LARGE_INPUTS]:.2g}")
-
-
-def is_other_content(first: bytes, second: bytes) -> bool:
-    """Return whether most of the probes differ that were readable both times."""
-    changed_count, compared_count = count_changed_probes(first, second)
-    return 2 * changed_count > compared_count
-
-
-def count_changed_probes(first: bytes, second: bytes) -> tuple[int, int]:
-    """Return how many probes differ, and how many were readable both times."""
-    pairs = zip(memoryview(first).cast("b"), memoryview(second).cast("b"), strict=False)
-    differences = [abs(a - b) > TOLERANCE_UNITS for a, b in pairs if UNREADABLE not in (a, b)]
-    return sum(differences), len(differences)
 
 
 def _probe_nonzero_labels(loader: SampleLoader, samples: SampleList) -> list[float]:
@@ -113,19 +97,3 @@ def _load_readable_batches(loader: SampleLoader, rows: Array) -> list[tuple[Any,
         return [check_finite(loader.load_rows(rows, "probe"))]
     single_rows = rows[:, None] if len(rows) > 1 else ()
     return [batch for row in single_rows for batch in _load_readable_batches(loader, row)]
-
-
-def _project_inputs(inputs: Any) -> int:
-    tensors = [tensor.flatten().double() for tensor in iterate_tensors(inputs)]
-    values = torch.cat([*tensors, torch.zeros(0)]).numpy(force=True)
-    values = values[:: len(values) // MAX_PROJECTED_VALUES + 1]
-    if len(values) == 0 or not (norm := np.linalg.norm(values := values - values.mean())):
-        return 0
-    projection = values @ _draw_direction()[: len(values)] / norm
-    return int(np.clip(np.rint(UNITS_PER_DEVIATION * projection), -127, 127))
-
-
-@functools.cache
-def _draw_direction() -> Array:
-    """NumPy keeps the stream of `RandomState` stable across versions."""
-    return np.random.RandomState(0).standard_normal(MAX_PROJECTED_VALUES)

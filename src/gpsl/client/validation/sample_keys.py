@@ -1,22 +1,19 @@
 """A sample's key is a 64-bit hash of its id or of its input. Keys never leave the client."""
 
 import contextlib
-import hashlib
 import os
-import statistics
-import time
-from collections.abc import Callable, Iterable, Iterator, Sized
+import re
+from collections import Counter
+from collections.abc import Callable, Iterable, Sized
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
-import torch
 from torch.utils.data import ConcatDataset, Subset
 
-from gpsl.client.datasets.dataset_layers import find_wrapped_dataset
-from gpsl.client.datasets.row_reader import RowReader
-from gpsl.client.datasets.sample_loader import raise_if_host_error
-from gpsl.client.datasets.sample_search import compute_fingerprints, hash_tensor_rows, hash_values
+from gpsl.client.datasets.dataset_layers import COMPARED_ID_COUNT, find_wrapped_dataset, iterate_base_datasets
+from gpsl.client.datasets.dataset_source import DatasetSource
+from gpsl.client.datasets.sample_ids import hash_texts
 from gpsl.model.sample_groups import (
     Groups,
     find_groups,
@@ -27,21 +24,10 @@ from gpsl.model.sample_groups import (
 from gpsl.model.task import find_sample_ids
 from gpsl.sampling.draws import Array
 
-if TYPE_CHECKING:
-    from gpsl.client.datasets.dataset_source import DatasetSource
-
-UNREADABLE_KEY = 0
-CHUNK_ROWS = 32
-MIN_TIMED_CHUNKS = 3
-CHUNKS_PER_ESTIMATE = 64
-MAX_FAST_CHUNK_S = 0.02
+_FILE_SUFFIX = re.compile(r"\.[A-Za-z]\w{1,3}$")
 INPUT_FORMAT = 1
 _DICOM_FORMAT = 2
 _FORMAT_BY_SUFFIX = {".png": 3, ".jpg": 4, ".jpeg": 4}
-
-
-class SlowDatasetError(Exception):
-    """Loading every sample would take too long."""
 
 
 class SampleIds(NamedTuple):
@@ -60,11 +46,6 @@ class SampleIds(NamedTuple):
     @classmethod
     def from_inputs(cls, keys: Array) -> "SampleIds":
         return cls(keys, keys, np.full(len(keys), INPUT_FORMAT, np.uint8))
-
-
-def hash_texts(values: Iterable[object]) -> Array:
-    texts = (str(value).encode(errors="surrogatepass") for value in values)
-    return np.frombuffer(b"".join(hashlib.blake2b(text, digest_size=8).digest() for text in texts), "<u8")
 
 
 def find_base(dataset: Any) -> tuple[Any, Array]:
@@ -90,7 +71,7 @@ def contains_held_out_dataset(dataset: Any) -> bool:
     return is_held_out(dataset) or bool(layer and contains_held_out_dataset(layer[0]))
 
 
-def list_sample_ids(source: "DatasetSource", dataset: Any, has_part_indices: bool) -> SampleIds | None:
+def list_sample_ids(source: DatasetSource, dataset: Any, has_part_indices: bool) -> SampleIds | None:
     """Unlike `Task.get_sample_ids`, this follows wrappers and repeated rows, and adds an image's directory.
 
     Without `has_part_indices`, a sample has the same key in each part of a `ConcatDataset`, and outside it.
@@ -145,69 +126,6 @@ def list_keys_of_groups(dataset: Any, read_groups: Callable[[Any], Groups | None
     return np.zeros(len(dataset), np.uint64)
 
 
-def compute_row_keys(reader: RowReader, rows: Array, is_random: bool = False) -> tuple[Array, bool]:
-    """Return the hashes of each row's input and label under a fixed random state, in two columns.
-
-    Also return whether the inputs are random, which is not tested again if `is_random`.
-    """
-    if not is_random:
-        keys, is_random = _compute_batch_keys(reader, rows)
-        if keys is not None:
-            return keys, False
-    fingerprints = compute_fingerprints(reader, rows.tolist())
-    content = b"".join(fingerprints.get(row, bytes(16)) for row in rows.tolist())
-    return np.frombuffer(content, "<u8").reshape(-1, 2), is_random
-
-
-def iterate_chunks(row_count: int, timeout_s: float, max_chunk_rows: int = 0) -> Iterator[Array]:
-    """Yield all rows. Raise `SlowDatasetError` if the caller's work on them would exceed `timeout_s`.
-
-    The chunks grow from `CHUNK_ROWS` up to `max_chunk_rows` while they are fast.
-    The estimate is a median, so that a suspension of the host does not change the outcome.
-    """
-    start, chunk_rows, row_durations_s = 0, CHUNK_ROWS, list[float]()
-    while start < row_count:
-        is_checked = len(row_durations_s) % CHUNKS_PER_ESTIMATE == MIN_TIMED_CHUNKS
-        if is_checked:
-            estimate_s = statistics.median(row_durations_s[-CHUNKS_PER_ESTIMATE:]) * row_count
-            if len(row_durations_s) == MIN_TIMED_CHUNKS and chunk_rows > CHUNK_ROWS:
-                estimate_s *= CHUNK_ROWS / max_chunk_rows  # A lower bound: small chunks are mostly overhead.
-            if estimate_s > timeout_s:
-                raise SlowDatasetError
-        started_at = time.monotonic()
-        yield np.arange(start, min(start := start + chunk_rows, row_count))
-        duration_s = time.monotonic() - started_at
-        row_durations_s.append(duration_s / chunk_rows)
-        next_rows = 2 * chunk_rows if duration_s < MAX_FAST_CHUNK_S else chunk_rows // 2
-        chunk_rows = max(CHUNK_ROWS, min(next_rows, max_chunk_rows))
-
-
-def _compute_batch_keys(reader: RowReader, rows: Array) -> tuple[Array | None, bool]:
-    """Return no keys if the rows must be loaded one by one."""
-    started_at = time.monotonic()
-    try:
-        with reader.prefetch_rows(rows):
-            batch = reader.load_rows(rows, "key")
-        if len(rows) == 1 or reader.has_drawn("key"):
-            return None, hash_values(batch[0]) != hash_values(reader.load_rows(rows, "other key")[0])
-        if not isinstance(batch[0], torch.Tensor) or hasattr(reader.dataset, "load_batch"):
-            return None, False
-        columns = [np.frombuffer(hash_tensor_rows(part), "<u8") for part in batch]
-        return np.stack(columns, axis=1), False  # The batch only stacks the rows.
-    except Exception as error:  # The rows may be readable alone.
-        raise_if_host_error(error)
-        return None, any(_is_row_random(reader, row) for row in rows[:, None])
-    finally:
-        if reader.on_load:
-            reader.on_load(time.monotonic() - started_at)
-
-
-def _is_row_random(reader: RowReader, row: Array) -> bool:
-    with contextlib.suppress(Exception):
-        return len({hash_values(reader.load_rows(row, key, int(row[0]))[0]) for key in range(2)}) > 1
-    return False
-
-
 def _remove_layer(dataset: Any) -> tuple[Any, Array] | None:
     if isinstance(dataset, Subset) and isinstance(dataset.dataset, Sized):
         with contextlib.suppress(TypeError, ValueError, IndexError):  # The keys may not be integers.
@@ -229,3 +147,21 @@ def _hash_ids(dataset: Any, ids: list[object], data_directory: Path | None) -> S
         hash_texts(stem if suffix[1:].isalpha() else stem + suffix for stem, suffix in names),
         np.array([_FORMAT_BY_SUFFIX.get(suffix, _DICOM_FORMAT) for _, suffix in names], np.uint8),
     )
+
+
+def has_row_numbers_as_ids(dataset: Any, sample_ids: Iterable[object]) -> bool:
+    """Return whether `sample_ids`, or the ids of a base dataset, count rows instead of naming samples."""
+    base_ids = (getattr(base, "sample_ids", None) for base in iterate_base_datasets(dataset))
+    return any(ids is not None and _are_row_numbers(ids) for ids in (sample_ids, *base_ids))
+
+
+def _are_row_numbers(ids: Iterable[object]) -> bool:
+    """Return whether most of `ids` are no file names, and differ from another one by a number below 100."""
+    patterns_by_id = [
+        {(text[: m.start()], int(m[0]) // 100, text[m.end() :]) for m in re.finditer(r"\d+", text)}
+        for text in sorted(map(str, ids))[:COMPARED_ID_COUNT]
+        if not _FILE_SUFFIX.search(text)
+    ]
+    counts = Counter(pattern for patterns in patterns_by_id for pattern in patterns)
+    numbered_count = sum(any(counts[pattern] > 1 for pattern in patterns) for patterns in patterns_by_id)
+    return 2 * numbered_count > len(patterns_by_id)

@@ -1,21 +1,22 @@
-"""Without ids, an epoch uses each sample once or the client departs, whatever happens to the order."""
+"""With content ids, an epoch uses each sample once, whatever happens to the order of the dataset."""
 
 import contextlib
 import random
+import weakref
 from unittest.mock import Mock
 
 import msgspec
 import pytest
 import torch
-from torch.utils.data import ConcatDataset, Subset, default_collate
+from torch.utils.data import default_collate
 
 from gpsl import ClientContext, split_dataset
+from gpsl.client.datasets import fingerprints
 from gpsl.client.datasets.dataset_source import DatasetSource
 from gpsl.client.datasets.sample_list import SampleListChangedError
 from gpsl.client.worker import ClientWorker
 from gpsl.data import image_dataset
 from gpsl.errors import DataError, TaskError
-from gpsl.storage.records import iterate_records
 from tests.cli.image_task import write_clinic
 from tests.client.test_sample_identity import (
     Augmented,
@@ -29,90 +30,53 @@ from tests.client.test_worker import run_validation, start_worker
 ROW_COUNT = 100
 
 
-def start_table_worker(directory, numbers, id_prefix=None, offset=0, noise=0):
+def start_table_worker(directory, numbers, offset=0, noise=0):
     def load_dataset(_):
-        dataset = Augmented(NumberedSamples(numbers, offset=offset), noise)
-        if id_prefix is not None:
-            dataset.sample_ids = [f"{id_prefix}{row + 1}" for row in range(len(numbers))]
-        return dataset
+        return Augmented(NumberedSamples(numbers, offset=offset), noise)
 
     return start_worker(directory, 4, load_dataset=load_dataset, load_validation_dataset=lambda _: None)
 
 
-def use_half_of_an_epoch(directory):
-    """Return the allocation, and an order in which a used and an unused sample have exchanged rows."""
-    numbers = list(range(ROW_COUNT))
-    allocation = open_epoch(worker := start_table_worker(directory, numbers), 0)
-    used = set(get_numbers(request_rows(worker, allocation, range(50))))
-    first, second = (min(rows - {0}) for rows in (used, set(numbers) - used))
-    numbers[first], numbers[second] = second, first
-    return allocation, numbers
-
-
-@pytest.mark.parametrize("seed", range(24))
-def test_restarts_on_reordered_data_repeat_and_omit_no_sample(tmp_path, seed):
-    generator = random.Random(seed)
+@pytest.mark.parametrize("seed", range(16))
+def test_restarts_on_reordered_data_keep_the_sample_of_each_position(tmp_path, seed):
+    generator, noise = random.Random(seed), seed % 2
     numbers = generator.choices(range(generator.choice([10, 10**4])), k=ROW_COUNT)
-    options = {"id_prefix": generator.choice([None, None, "", "row-"]), "noise": generator.randrange(2)}
-    worker, used, is_reordered = start_table_worker(tmp_path, list(numbers), **options), [], False
+    worker, used = start_table_worker(tmp_path, list(numbers), noise=noise), []
     allocation = open_epoch(worker, 0)
-    try:
-        for start in range(0, ROW_COUNT, 25):
-            used += get_numbers(request_rows(worker, allocation, range(start, start + 25)))
-            for _ in range(seed % 3):
-                i, j = generator.sample(range(ROW_COUNT), 2)
-                numbers[i], numbers[j], is_reordered = numbers[j], numbers[i], True
-            worker = start_table_worker(tmp_path, list(numbers), offset=generator.randrange(2), **options)
-    except SampleListChangedError:
-        assert is_reordered and all(used.count(number) <= numbers.count(number) for number in used)
-    else:
-        assert sorted(used) == sorted(numbers)
+    expected = [numbers[index] for index in worker._epochs.build_order(allocation)]
+    for start in range(0, ROW_COUNT, 25):
+        used += get_numbers(request_rows(worker, allocation, range(start, start + 25)))
+        for _ in range(generator.choice([1, 100])):
+            i, j = generator.sample(range(ROW_COUNT), 2)
+            numbers[i], numbers[j] = numbers[j], numbers[i]
+        worker = start_table_worker(tmp_path, [*numbers, *range(-start, 0)], noise=noise)
+    assert used == expected
 
 
-def test_duplicates_are_loaded_again_in_batches_which_show_a_move(tmp_path):
-    class BatchSamples(NumberedSamples):
-        def load_batch(self, indices):
-            batch_sizes.append(len(indices))
-            return default_collate([NumberedSamples(numbers)[index] for index in indices])
-
-    numbers, batch_sizes = [*range(5)] * 100, []
-    dataset = BatchSamples(numbers)
-    worker = start_worker(tmp_path, load_dataset=lambda _: dataset)
-    worker._engine.training = msgspec.structs.replace(worker._engine.training, client_chunk_size=100)
-    request_rows(worker, allocation := open_epoch(worker, 0), range(100))
-    batch_sizes.clear()
-    request_rows(worker, allocation, range(100, 200))
-    assert batch_sizes.count(1) < 40
-    numbers.sort()
-    with pytest.raises(SampleListChangedError):
-        request_rows(worker, allocation, range(200, 300))
-
-
-@pytest.mark.parametrize("is_reordered", [False, True])
-def test_next_inventory_does_not_make_a_request_load_all_used_duplicates(tmp_path, is_reordered):
-    class CountedSamples(NumberedSamples):
+@pytest.mark.parametrize("kind", ["plain", "rare augmentation", "load_batch", "dictionary"])
+def test_rows_that_move_in_a_loaded_dataset_are_located_again(tmp_path, kind):
+    class Samples(NumberedSamples):
         def __getitem__(self, index):
-            loaded_indices.append(index)
-            return NumberedSamples(numbers)[index]
+            inputs, number = super().__getitem__(index)
+            inputs = inputs + (kind == "rare augmentation" and random.random() < 0.1)
+            return {"image": inputs, "name": str(number)} if kind == "dictionary" else inputs, number
 
-    numbers, loaded_indices = [*range(5)] * 400, []
-    dataset = CountedSamples(numbers)
-    worker = start_worker(tmp_path, 2, load_dataset=lambda _: dataset, load_validation_dataset=lambda _: None)
-    allocation = open_epoch(worker, 0)
-    for start in range(0, 1900, 50):
-        request_rows(worker, allocation, range(start, start + 50))
-    open_epoch(worker, 1)
-    loaded_indices.clear()
-    if is_reordered:
-        numbers.sort()
-        with pytest.raises(SampleListChangedError):
-            request_rows(worker, allocation, range(1900, 1950))
-    else:
-        request_rows(worker, allocation, range(1900, 1950))
-        assert len(loaded_indices) < 500
+    class BatchSamples(Samples):
+        def load_batch(self, indices):
+            return default_collate([self[index] for index in indices])
+
+    dataset = (BatchSamples if "batch" in kind else Samples)([*range(50)] * 2)
+    worker = start_worker(tmp_path, load_dataset=lambda _: dataset)
+    if kind == "dictionary":
+        worker._engine.is_model_checked = True
+        worker._engine._model.register_forward_pre_hook(lambda _, inputs: inputs[0]["image"])
+    worker._engine.training = msgspec.structs.replace(worker._engine.training, client_chunk_size=25)
+    used = get_numbers(request_rows(worker, allocation := open_epoch(worker, 0), range(50)))
+    dataset.numbers.sort()
+    used += get_numbers(request_rows(worker, allocation, range(50, ROW_COUNT)))
+    assert sorted(used) == dataset.numbers
 
 
-@pytest.mark.xfail(strict=True, raises=SampleListChangedError, reason="it equals a move of that sample")
 def test_used_duplicate_that_becomes_unreadable_is_no_move(tmp_path):
     class FailingSamples(NumberedSamples):
         def __getitem__(self, index):
@@ -124,61 +88,79 @@ def test_used_duplicate_that_becomes_unreadable_is_no_move(tmp_path):
     worker = start_worker(tmp_path, load_dataset=lambda _: dataset)
     request_rows(worker, allocation := open_epoch(worker, 0), range(8))
     unreadable_indices.append(worker._epochs.build_order(allocation)[7])
+    worker = start_worker(tmp_path, load_dataset=lambda _: dataset)
     assert len(get_numbers(request_rows(worker, allocation, range(8, 16)))) == 8
 
 
-def test_departed_client_returns_only_with_the_former_order(tmp_path):
-    allocation, numbers = use_half_of_an_epoch(tmp_path)
-    worker = start_table_worker(tmp_path, numbers)
-    with pytest.raises(SampleListChangedError, match="would be used twice"):
-        request_rows(worker, allocation, range(50, 100))
-    with pytest.raises(SampleListChangedError, match="would be used twice"):
+def test_new_normalization_is_accepted_only_in_the_former_order(tmp_path):
+    numbers = list(range(ROW_COUNT))
+    allocation = open_epoch(worker := start_table_worker(tmp_path, numbers), 0)
+    expected = get_numbers(request_rows(worker, allocation, range(ROW_COUNT)))
+    numbers[1], numbers[2] = 2, 1
+    worker = start_table_worker(tmp_path, numbers, offset=1)
+    with pytest.raises(SampleListChangedError, match="have other inputs"):
+        request_rows(worker, allocation, range(ROW_COUNT))
+    with pytest.raises(SampleListChangedError, match="have other inputs"):
         worker.check_allocation(allocation)
     numbers.sort()
     worker.check_allocation(allocation)
-    assert len(get_numbers(request_rows(worker, allocation, range(50, 100)))) == 50
+    assert get_numbers(request_rows(worker, allocation, range(ROW_COUNT))) == expected
 
 
-@pytest.mark.parametrize("suffix", [b"torn", bytes(100)])
-def test_log_continues_after_an_interrupted_write(tmp_path, suffix):
-    worker = start_table_worker(tmp_path, range(ROW_COUNT))
-    request_rows(worker, open_epoch(worker, 0), [99])
-    (path,) = tmp_path.glob("used-samples/*/*")
-    path.write_bytes(path.read_bytes() + suffix)
-    allocation, numbers = use_half_of_an_epoch(tmp_path)
-    with pytest.raises(SampleListChangedError):
-        request_rows(start_table_worker(tmp_path, numbers), allocation, range(50, 100))
+class CountedSamples(NumberedSamples):
+    stores_samples, load_count = False, 0
+
+    def __getitem__(self, index):
+        self.load_count += 1
+        return super().__getitem__(index)
 
 
-@pytest.mark.parametrize("kind", ["plain", "rare augmentation", "load_batch"])
-def test_sample_has_the_same_digest_in_a_large_chunk_as_alone(tmp_path, kind):
-    class Samples(NumberedSamples):
-        def __getitem__(self, index):
-            inputs, number = super().__getitem__(index)
-            return inputs + (kind == "rare augmentation" and random.random() < 0.1), number
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_next_manifest_of_a_slow_dataset_hashes_only_the_new_samples(tmp_path, monkeypatch, is_restarted):
+    monkeypatch.setattr(fingerprints, "MAX_REHASH_S", 0)
+    dataset = CountedSamples(range(3000))
+    previous = open_epoch(worker := start_worker(tmp_path, 2, load_dataset=lambda _: dataset), 0)
+    dataset.numbers[1], dataset.numbers[2], dataset.load_count = 2, 1, 0
+    dataset.numbers += range(3000, 3100)
+    worker = start_worker(tmp_path, 2, load_dataset=lambda _: dataset) if is_restarted else worker
+    allocation = open_epoch(worker, 1, previous, [0])
+    assert dataset.load_count < 1500
+    worker._epochs.data_by_epoch[1].loader.chunk_size = 500
+    assert sorted(get_numbers(request_rows(worker, allocation, range(3100)))) == list(range(3100))
 
-    class BatchSamples(Samples):
-        def load_batch(self, indices):
-            return default_collate([self[index] for index in indices])
 
-    dataset = (BatchSamples if "batch" in kind else Samples)([*range(50)] * 2)
+def test_dataset_that_is_too_slow_to_hash_is_refused_with_the_remedy(tmp_path, monkeypatch):
+    dataset = CountedSamples(range(100_000))
+    monkeypatch.setattr(fingerprints, "time", Mock(monotonic=lambda: dataset.load_count))
     worker = start_worker(tmp_path, load_dataset=lambda _: dataset)
-    worker._engine.training = msgspec.structs.replace(worker._engine.training, client_chunk_size=50)
-    used = get_numbers(request_rows(worker, allocation := open_epoch(worker, 0), range(50)))
-    for position in range(50, ROW_COUNT):
-        used += get_numbers(request_rows(worker, allocation, [position]))
-    (path,) = tmp_path.glob("used-samples/*/*")
-    assert len({bytes(entry[-16:]) for entry in iterate_records(path.read_bytes())}) == len(set(used)) == 50
-
-
-def test_validation_load_that_separates_rows_from_their_ids_is_refused(tmp_path):
-    dataset = NumberedSamples(range(ROW_COUNT))
-    dataset.sample_ids = [f"{number}.png" for number in dataset.numbers]
-    worker = start_worker(
-        tmp_path, load_dataset=lambda _: dataset, load_validation_dataset=lambda _: dataset.numbers.reverse()
-    )
-    with pytest.raises(DataError, match="but not their ids"):
+    with pytest.raises(DataError, match=r"self\.sample_ids = .*self\.has_fixed_order = True"):
         open_epoch(worker, 0)
+    assert dataset.load_count < 500
+    dataset.has_fixed_order = True
+    assert open_epoch(worker, 0).sample_count == 100_000
+
+
+@pytest.mark.parametrize("has_ids", [False, True])
+def test_dataset_that_opens_only_once_trains_and_validates(tmp_path, has_ids):
+    class Database(NumberedSamples):
+        def __init__(self, name, numbers):
+            if name in open_databases:
+                raise RuntimeError(f"{name} is already open in this process")
+            super().__init__(numbers, has_ids)
+            open_databases[name], self.cycle = self, self
+
+    open_databases = weakref.WeakValueDictionary()
+    worker = start_worker(
+        tmp_path,
+        3,
+        load_dataset=lambda _: Augmented(Database("training", range(40)), 1),
+        load_validation_dataset=lambda _: Database("validation", range(100, 110)),
+    )
+    allocation = open_epoch(worker, 0)
+    for epoch in (1, 2):
+        previous, allocation = allocation, open_epoch(worker, epoch, allocation, [39])
+        assert sorted(get_numbers(request_rows(worker, previous, range(40)))) == list(range(40))
+        assert get_numbers(run_validation(worker)) == list(range(100, 110))
 
 
 def test_evaluation_fails_if_an_inventory_shuffles_its_rows(tmp_path):
@@ -203,38 +185,20 @@ def test_evaluation_fails_if_an_inventory_shuffles_its_rows(tmp_path):
         run_validation(worker)
 
 
-def test_only_the_logs_of_the_open_epochs_are_kept(tmp_path):
+def test_only_the_manifests_of_the_open_epochs_are_kept(tmp_path):
     worker = start_table_worker(tmp_path, range(ROW_COUNT))
     for epoch in range(4):
         request_rows(worker, open_epoch(worker, epoch), [0])
-    assert sorted(path.name[0] for path in tmp_path.glob("used-samples/*/*")) == ["2", "3"]
+    assert sorted(path.name[0] for path in tmp_path.glob("sample-orders/*/*.keys")) == ["2", "3"]
 
 
 def test_corrected_input_and_label_are_no_reordering(tmp_path):
     samples = [NumberedSamples(range(ROW_COUNT))[row] for row in range(ROW_COUNT)]
     allocation = open_epoch(worker := start_worker(tmp_path, load_dataset=lambda _: samples), 0)
     first, second, *_ = get_numbers(request_rows(worker, allocation, range(50)))
-    samples[first], samples[second] = (samples[first][0], -1), (samples[second][0] + 1, -2)
+    samples[first], samples[second] = (samples[first][0], -1), (samples[second][0] + 1, second)
     worker = start_worker(tmp_path, load_dataset=lambda _: samples)
-    assert get_numbers(request_rows(worker, allocation, range(ROW_COUNT)))[:2] == [-1, -2]
-
-
-@pytest.mark.parametrize(
-    ("id_format", "has_log"),
-    [
-        *(
-            (text, True)
-            for text in ("{}", "row-{:04}", "{}_train", "{}@site-3", "{:.1f}", "{}0", "({}, 2)", "a.csv:{}")
-        ),
-        *((text, False) for text in ("{}.png", "img_{:04}.JPEG", "{}.nii.gz", "1.2.840.{0}.{0}.1")),
-    ],
-)
-def test_row_numbers_are_recognized_below_wrappers(tmp_path, id_format, has_log):
-    base = NumberedSamples(range(ROW_COUNT))
-    base.sample_ids = list(map(id_format.format, range(ROW_COUNT)))
-    worker = start_worker(tmp_path, load_dataset=lambda _: ConcatDataset([Subset(base, range(99, 0, -3))]))
-    request_rows(worker, open_epoch(worker, 0), [0])
-    assert (tmp_path / "used-samples").exists() == has_log
+    assert get_numbers(request_rows(worker, allocation, range(ROW_COUNT)))[:2] == [-1, second]
 
 
 def test_dataset_with_both_declarations_loads_each_row_once(tmp_path):
