@@ -49,6 +49,7 @@ def read_stored_windows(entries, records_directory, run_id):
                     for client in np.unique(clients[is_in_epoch]).tolist():
                         rows = is_in_epoch & (clients == client)
                         samples[rows] = get_order(client, epoch.allocations[client])[positions[rows]]
+                offsets += command.first_checksum_offset
                 assert command.row_checksum == compute_row_checksum(offsets, clients, samples % 2**32)
                 windows[command.window, command.attempt] = samples
     assert np.isin(

@@ -241,3 +241,13 @@ def test_memory_limit_reduces_depth_before_window_length(shape):
 
 def test_deep_pipeline_scales_learning_rate_with_square_root():
     assert choose_settings(window_steps=128, pipeline_depth=16).client_lr_power == 0.5
+
+
+@pytest.mark.parametrize("state_gb", [0.1, 0.6, 1.0, 3.0])
+def test_large_state_leaves_a_frozen_run_windows_of_several_steps(state_gb):
+    sizes = TensorSizes(32_000, 10**6, 0, int(state_gb * 10**9))
+    training = TrainingSettings()
+    pipeline = choose_pipeline_settings(training, 100_000, SAMPLE_COUNTS, sizes)
+    window_bytes = pipeline.window_steps * training.batch_size * sizes.sample_bytes
+    assert pipeline.window_steps >= 16 and pipeline.max_staleness_steps >= 4096
+    assert 3 * window_bytes + sizes.state_bytes < training.max_in_flight_bytes
