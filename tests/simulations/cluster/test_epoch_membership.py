@@ -181,9 +181,13 @@ def test_each_session_repeats_all_withdrawals_of_its_client(monkeypatch):
 
 
 def test_new_session_names_the_last_window_with_the_clients_samples(monkeypatch):
+    def restart_client(_, clients):
+        clients[2].kill(resets_connections=True)
+        clients[2].start()
+
     reports = []
     monkeypatch.setattr(HashWorker, "record_past_use", lambda _, use: reports.append(use.last_uses))
-    run_with_triggers((match_command(commands.DrawBlock, epoch=1), lambda _, clients: clients[2].start()))
+    run_with_triggers((match_command(commands.DrawBlock, epoch=1), restart_client))
     assert [len(uses) for uses in reports] == [1] and reports[0][0].window
 
 
