@@ -30,7 +30,8 @@ figures can be out of date. The [manual](../docs/README.md) describes the presen
 - [A leader that cannot work](decisions/leader-liveness.md)
 - [The commit gap at a failover](decisions/failover.md)
 - [The latency of one commit: a third less, and still above 3 ms](decisions/commit-latency.md)
-- [Committing a large state at every step](decisions/large-state-commit.md)
+- [Committing a large state at every step](decisions/large-state-commit.md). **Partly superseded** (one blob and its prefix) by [state-parts](decisions/state-parts.md).
+- [A state is an index and content-addressed parts](decisions/state-parts.md)
 - [A client skips missed commits with a Merkle proof](decisions/long-runs.md)
 
 ## Staleness and the client-side update
