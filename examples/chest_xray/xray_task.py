@@ -53,6 +53,8 @@ class XraySettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """Keeps the pretrained weights of the clinics' layers, so that clinics can upload ahead and be offline.
     Off because it costs accuracy at a late cut. See journal/decisions/frozen-xray.md."""
     image_size: Annotated[int, msgspec.Meta(ge=32, le=2048)] = 224
+    reduced_decoding: bool = True
+    """Decodes JPEG 2000 and JPEG at the lowest resolution that covers `image_size`."""
     learning_rate: Annotated[float, msgspec.Meta(gt=0)] = 1e-3
     dropout: Annotated[float, msgspec.Meta(ge=0, lt=1)] = 0.0
     """The dropout probability before the classifier."""
@@ -205,5 +207,6 @@ class ChestXrayTask(gpsl.Task):
             other_findings=self.settings.other_findings,
             patient_column=self.settings.patient_column,
             image_size=self.settings.image_size,
+            reduced_decoding=self.settings.reduced_decoding,
             transform=normalize_image,
         )

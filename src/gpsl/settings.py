@@ -197,7 +197,8 @@ class RunSettings(Table, frozen=True):
     has_stable_split: bool | msgspec.UnsetType = msgspec.UNSET
     """Set for every new run. Without it, the run has the former rules of `gpsl.model.split_rules`."""
     has_sample_seeds: bool | msgspec.UnsetType = msgspec.UNSET
-    """Set for every new run. Without it, the samples of a chunk draw from one random state, in turn."""
+    """Set for every new run. Without it, the samples of a chunk draw from one random state, in turn, and
+    the clients' classes are not compared."""
 
     def disable_training(self) -> "RunSettings":
         """Return the settings of an evaluation, without those that store rows or alter the weights."""

@@ -15,7 +15,7 @@ from gpsl.client.datasets import fingerprints
 from gpsl.client.datasets.dataset_source import DatasetSource
 from gpsl.client.datasets.sample_list import SampleListChangedError
 from gpsl.client.worker import ClientWorker
-from gpsl.data import image_dataset
+from gpsl.data import image_files
 from gpsl.errors import DataError, TaskError
 from tests.cli.image_task import write_clinic
 from tests.client.test_sample_identity import (
@@ -318,7 +318,7 @@ def test_wrapper_of_image_files_is_compared_in_all_rows_but_decodes_once(tmp_pat
 
     worker = start_worker(tmp_path, load_dataset=lambda _: SmoothedSamples(images, 0))
     allocation = open_epoch(worker, 0)
-    monkeypatch.setattr(image_dataset, "load_image", load_image := Mock(wraps=image_dataset.load_image))
+    monkeypatch.setattr(image_files, "load_image", load_image := Mock(wraps=image_files.load_image))
     with pytest.raises(TaskError, match="in-place augmentation") if changed_row else contextlib.nullcontext():
         request_rows(worker, allocation, range(ROW_COUNT))
         assert load_image.call_count == ROW_COUNT

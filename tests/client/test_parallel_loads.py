@@ -1,5 +1,6 @@
 """Loader processes change no result of a dataset, and a dataset that cannot use them still loads."""
 
+import itertools
 import os
 import pickle
 import random
@@ -8,12 +9,14 @@ import time
 import zipfile
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
 import torch
 from msgspec.structs import replace
 
+from gpsl.client.datasets import row_reader
 from gpsl.client.datasets.sample_loader import SampleLoader, SampleModifiedError
 from gpsl.client.loaders import parallel_loads, process_pool
 from gpsl.client.loaders.sample_pickling import pickle_sample
@@ -118,8 +121,12 @@ def test_bits_are_equal_for_every_process_count(tmp_path, kind, dataset_class, h
 
 def test_processes_start_within_a_load_and_only_for_slow_samples(tmp_path, monkeypatch):
     monkeypatch.setattr(parallel_loads, "MIN_SLOW_LOADS_S", 3 * parallel_loads.MAX_COUNTED_JOB_S)
-    dataset, now = LoggedDataset(tmp_path), [0.0]
-    monkeypatch.setattr(time, "perf_counter", lambda: now.__setitem__(0, now[0] + duration_s) or now[0])
+    dataset, times = (
+        LoggedDataset(tmp_path),
+        itertools.accumulate(iter(lambda: duration_s, None), initial=time.monotonic()),
+    )
+    clock = SimpleNamespace(monotonic=times.__next__)
+    monkeypatch.setattr(row_reader, "time", clock)
     duration_s, dataset.load_input = 1e-5, build_augmentation("all generators")
     expected = load_chunks(loader := create_loader(dataset, 2))
     assert list(dataset.take_loads()) == [ROWS.tolist(), []]
@@ -200,7 +207,7 @@ def test_unreadable_rows_of_a_batch_dataset_are_found_in_few_calls(tmp_path, mon
     loader, calls, load_batch = create_loader(dataset, 0), [], dataset.load_batch
     dataset.load_batch = lambda rows: calls.append(rows) or load_batch(rows)
     assert loader.find_unreadable_rows(ROWS) == {5: "ZeroDivisionError"}
-    assert len(calls) <= 13
+    assert len(calls) <= 11
 
 
 @pytest.mark.parametrize("modified_rows", [range(1, 40), [23]])

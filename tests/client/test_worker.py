@@ -19,7 +19,7 @@ from gpsl.client.datasets.sample_list import SAMPLE_LISTS_DIRECTORY_NAME, read_s
 from gpsl.client.passes import pass_cache
 from gpsl.client.passes.engine import ClientEngine
 from gpsl.client.worker import ClientWorker
-from gpsl.data import image_dataset
+from gpsl.data import image_files
 from gpsl.data.image_files import load_image
 from gpsl.errors import DataError
 from gpsl.ledger.chain import LINK_BYTES, MAGIC, encode_link
@@ -57,7 +57,7 @@ def decodings(monkeypatch):
         calls.append((path.name, threading.current_thread() is threading.main_thread()))
         return load_image(path, *size, **options)
 
-    monkeypatch.setattr(image_dataset, "load_image", record_decoding)
+    monkeypatch.setattr(image_files, "load_image", record_decoding)
     return calls
 
 

@@ -1,3 +1,4 @@
+import dataclasses
 import json
 import random
 import time
@@ -125,6 +126,14 @@ def test_headline_includes_a_failed_trial():
     lines = format_forecast(plan, request.workload)
     assert format_duration(plan.train_s) in lines[0]
     assert any("Links:" in line and "unlimited" in line for line in lines)
+    for load_s in (0.1, 0.9):
+        slow_costs = dataclasses.replace(
+            plan.costs, client_forward_s=1.0, client_backward_s=0.0, client_load_s=load_s
+        )
+        slow_plan = replace(plan, costs=slow_costs, lower_bounds_s={"one client's computation": 1.0})
+        assert ("--pixel-cache-dir" in "".join(format_forecast(slow_plan, request.workload))) == (
+            load_s > 0.5
+        )
 
 
 @pytest.mark.usefixtures("short_measurements")

@@ -56,9 +56,21 @@ def run_client(
             "--policy", metavar="FILE", help="The clinic's rules in TOML, which no run can override."
         ),
     ] = None,
+    pixel_cache_dir: Annotated[
+        Path | None,
+        typer.Option(metavar="DIR", help="Keep the decoded, resized images of an ImageDataset here."),
+    ] = None,
+    pixel_cache_gb: Annotated[
+        float,
+        typer.Option("--pixel-cache-size", min=0, max=1e6, metavar="GB", help="The budget of that cache."),
+    ] = 100.0,
     check: Annotated[
         bool, typer.Option("--check", help="Read every sample, connect to every replica, and exit.")
     ] = False,
+    max_samples: Annotated[
+        int | None,
+        typer.Option(min=1, metavar="N", help="With --check, read only N random samples of each dataset."),
+    ] = None,
     config: Annotated[
         Path | None, typer.Option(metavar="FILE", help="The settings for --check. Default: the bundle's.")
     ] = None,
@@ -74,6 +86,8 @@ def run_client(
         context.fail("--check and --leave are mutually exclusive.")
     if config and not check:
         context.fail("--config applies to --check only; a run's settings come from the coordinator.")
+    if max_samples and not check:
+        context.fail("--max-samples applies to --check only.")
     if state_dir is None and not check:
         context.fail("Missing option '--state-dir'.")
     if not (check or leave):
@@ -91,10 +105,14 @@ def run_client(
     policy = load_policy(policy_path)
     if data_dir and not (leave or restart_state or data_dir.is_dir()):
         raise ConfigurationError(f"--data-dir {data_dir} is not a directory")
+    if pixel_cache_dir and not leave:
+        from gpsl.data.pixel_store import start_pixel_store
+
+        context.with_resource(start_pixel_store(pixel_cache_dir, int(1e9 * pixel_cache_gb)))
     if check:
         settings = _load_check_settings(bundle, config, task)
         with _explain_missing_task(settings.training.task, "run `gpsl package check` once a run has started"):
-            check_client(bundle, settings, data_dir, device, policy)
+            check_client(bundle, settings, data_dir, device, policy, max_samples)
         return
 
     from gpsl.client.connection.runner import ClientConfig
@@ -168,12 +186,18 @@ def _load_check_settings(bundle: "Bundle", config: Path | None, task: str | None
 
 
 def check_client(
-    bundle: "Bundle", settings: "RunSettings", data_dir: Path | None, device: str, policy: "ClientPolicy"
+    bundle: "Bundle",
+    settings: "RunSettings",
+    data_dir: Path | None,
+    device: str,
+    policy: "ClientPolicy",
+    max_samples: int | None = None,
 ) -> None:
     from gpsl.client.check import DatasetScan, check_connections
     from gpsl.client.datasets.dataset_source import DatasetSource
     from gpsl.client.passes.engine import ClientEngine
     from gpsl.client.validation.split_listing import list_split
+    from gpsl.data.pixel_cache import keep_recent_pixels
     from gpsl.data.pixel_digests import PixelCollector
     from gpsl.model.loading import convert_task_errors, select_device
     from gpsl.model.task import ClientContext
@@ -194,6 +218,7 @@ def check_client(
         problems.append(f"no TLS connection to {failure_count} of {len(results)} replicas")
 
     engine = ClientEngine(settings, select_device(device), policy=policy)
+    keep_recent_pixels()
     engine.loader_process_count = policy.count_loader_processes()
     client_index = next((result.admission.client_index for result in results if result.admission), None)
     if client_index is None:
@@ -203,7 +228,7 @@ def check_client(
     datasets = DatasetSource(engine, ClientContext(bundle.identity.name, 0, data_dir), client_index or 0)
     with convert_task_errors("load_dataset"):
         training_dataset = datasets.load_training_dataset(0)
-        training = DatasetScan.from_dataset(training_dataset, engine)
+        training = DatasetScan.from_dataset(training_dataset, engine, max_samples)
     if layout := training.loader.layout:
         print_lines(
             f"Each sample sends {layout}: {layout.activation.row_bytes:,} bytes of activations "
@@ -217,7 +242,7 @@ def check_client(
         problems += _scan_samples("training", training)
     with convert_task_errors("load_validation_dataset"):
         dataset = datasets.load_validation_dataset()
-        validation = None if dataset is None else DatasetScan.from_dataset(dataset, engine)
+        validation = None if dataset is None else DatasetScan.from_dataset(dataset, engine, max_samples)
     if validation:
         problems += _scan_samples("validation", validation, training_images)
         with convert_task_errors("comparing the validation and training datasets"):
@@ -226,23 +251,27 @@ def check_client(
         if layout and (other := validation.loader.layout) and other != layout:
             if not layout.accepts_validation_layout(other):
                 problems.append(f"validation samples have {other}, expected {layout}")
-            else:
+            elif other.label != layout.label:
                 print_lines(f"note: validation labels have type {other.label}, which all clients must share")
     if not (training.loader.row_count or (validation and validation.loader.row_count)):
         problems.append("the client has no samples")
     if problems:
         raise GpslError(f"the check failed: {'; '.join(problems)}")
+    if any(scan and len(scan.rows) < scan.loader.row_count for scan in (training, validation)):
+        print_lines(
+            "note: the other samples were not read, so they may be unreadable, or copies of each other"
+        )
     print_lines("The check passed.")
 
 
 def _scan_samples(
-    split_name: str, scan: "DatasetScan", training_images: dict[int, tuple[int, int]] | None = None
+    split_name: str, scan: "DatasetScan", training_images: dict[int, tuple[int, ...]] | None = None
 ) -> list[str]:
     """Print each unreadable sample and the totals. Return the problems for the summary."""
     from rich.console import Console
     from rich.progress import track
 
-    console, row_count = Console(stderr=True), scan.loader.row_count
+    console, row_count = Console(stderr=True), len(scan.rows)
     results = track(
         scan.check_samples(training_images or {}),
         f"Reading {split_name} samples",
@@ -255,5 +284,8 @@ def _scan_samples(
     for error in filter(None, results):  # A scan can take hours, so an interrupted one must leave a result.
         print_lines(f"  {error}")
         error_count += 1
-    print_lines(f"{split_name.capitalize()} samples: {row_count:,}, of which {error_count:,} are unreadable")
+    total = f" read of {scan.loader.row_count:,}" if row_count < scan.loader.row_count else ""
+    print_lines(
+        f"{split_name.capitalize()} samples: {row_count:,}{total}, of which {error_count:,} are unreadable"
+    )
     return [f"{error_count:,} of {row_count:,} {split_name} samples are unreadable"] if error_count else []

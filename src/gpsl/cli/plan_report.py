@@ -86,6 +86,13 @@ def _build_summary(plan: Plan, workload: Workload) -> Table:
         for stall in workload.stalls
     ]
     window_ms = 1000 * (costs.window_s + costs.stale_update_s + costs.snapshot_s)
+    is_limited_by_loads = next(iter(plan.lower_bounds_s)) == "one client's computation" and (
+        2 * costs.client_load_s > costs.client_forward_s + costs.client_backward_s
+    )
+    load_advice = (
+        f"{costs.client_load_s * 1000:,.1f} ms of that, on one core; for an ImageDataset, use "
+        "reduced_decoding=True and `gpsl client --pixel-cache-dir`"
+    )
     exact_note = " (this schedule is exact)" if plan.has_exact_schedule else ""
     return [
         *rows,
@@ -95,6 +102,7 @@ def _build_summary(plan: Plan, workload: Workload) -> Table:
         ["Stalls and outages:", ", ".join(stalls) or "none"],
         ["Trainer:", f"{costs.step_s * 1000:,.2f} ms a step, and {window_ms:,.1f} ms a window"],
         ["Client:", f"{(costs.client_forward_s + costs.client_backward_s) * 1000:,.3f} ms a sample"],
+        *([["Loading:", load_advice]] if is_limited_by_loads else []),
         ["Leader's memory:", f"{format_bytes(plan.in_flight_bytes)} in flight, beside its processes"],
     ]
 

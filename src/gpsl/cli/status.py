@@ -114,6 +114,10 @@ def format_status(
         yield from _format_prefetch(leader)
         yield from format_delay(leader)
         yield from _format_slow_clients(leader)
+        yield from _format_items(
+            "Limited by decoding; `gpsl client --pixel-cache-dir` would speed up their later epochs",
+            leader.decoding_clients,
+        )
         yield from format_client_problems(leader)
     yield from _format_drops(newest.run)
 

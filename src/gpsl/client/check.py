@@ -2,8 +2,9 @@
 
 import asyncio
 import contextlib
+import random
 import ssl
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
@@ -42,18 +43,26 @@ class DatasetScan:
 
     loader: SampleLoader
     sample_ids: list[str] | None
+    rows: Sequence[int]
+    """Those that `check_samples` reads."""
     copied_rows: list[int] = field(default_factory=list)
     """The rows that `check_samples` has found among the `training_images`."""
 
     @classmethod
-    def from_dataset(cls, dataset: Dataset[Any], engine: ClientEngine) -> "DatasetScan":
+    def from_dataset(
+        cls, dataset: Dataset[Any], engine: ClientEngine, max_samples: int | None = None
+    ) -> "DatasetScan":
         loader = SampleLoader(dataset, engine)
         with convert_task_errors("get_sample_ids"), engine.server_values.forbid_changes("get_sample_ids"):
-            return cls(loader, check_sample_ids(engine.task.get_sample_ids(dataset), loader.row_count))
+            sample_ids = check_sample_ids(engine.task.get_sample_ids(dataset), loader.row_count)
+        rows: Sequence[int] = range(loader.row_count)
+        if max_samples and max_samples < len(rows):  # Each check reads other samples.
+            rows = sorted(random.SystemRandom().sample(rows, max_samples))
+        return cls(loader, sample_ids, rows)
 
     def check_samples(self, training_images: dict[int, ImageSize]) -> Iterator[str | None]:
         """Yield, for each sample, None if it is readable, and otherwise its id and its error."""
-        rows, sizes = range(self.loader.row_count), set(training_images.values())
+        rows, sizes = self.rows, set(training_images.values())
         with self.loader.prefetch_rows(rows):
             for row in rows:
                 with PixelCollector(sizes) if sizes else contextlib.nullcontext({}) as digests:

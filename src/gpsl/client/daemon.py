@@ -22,10 +22,12 @@ import torch
 from gpsl.client.connection.protocol import ClientProtocol, Priority, Worker
 from gpsl.client.connection.runner import ClientConfig, ClientRunner, ComputeResources, Dialer
 from gpsl.client.package_store import PackageStore
+from gpsl.client.passes.decoding_meter import DECODING_METER
 from gpsl.client.policy import PolicyError
 from gpsl.client.records import read_client_names
 from gpsl.client.restart import STOP_SIGNALS, RestartState, restart_process
 from gpsl.client.task_scope import call_task_code
+from gpsl.data.pixel_store import has_pixel_store
 from gpsl.deployment.packages.signing import compute_package_id
 from gpsl.errors import ConfigurationError, GpslError, TaskError
 from gpsl.heap import retain_freed_memory
@@ -51,6 +53,7 @@ EXPIRY_LOG_INTERVAL_S = 3600.0
 MIN_OUTAGE_LOG_INTERVAL_S = 15.0
 MAX_OUTAGE_LOG_INTERVAL_S = 600.0
 IMPORT_RETRY_INTERVAL_S = 10.0
+DECODING_REPORT_INTERVAL_S = 10.0
 RESTART_DELAY_S = 0.05
 """Lets the event loop close the connections, and handle a stop signal that has already arrived."""
 _BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
@@ -92,6 +95,12 @@ class _LoggingRunner(ClientRunner):
                 if time.monotonic() >= self._next_progress_at:
                     self._next_progress_at = time.monotonic() + PROGRESS_LOG_INTERVAL_S
                     logger.info("uploading rows: %d since this process started", self._uploaded_row_count)
+
+    async def report_decoding(self) -> None:
+        while True:
+            await asyncio.sleep(DECODING_REPORT_INTERVAL_S)
+            if (is_limit := DECODING_METER.finish_interval()) is not None:
+                self.protocol.report_load(wire.DatasetLoaded(0.0, is_limit and not has_pixel_store()))
 
     async def report_outages(self) -> None:
         """A client cannot distinguish an outage from a cluster whose replicas have all been replaced."""
@@ -365,4 +374,5 @@ def _start_runner(config: ClientConfig, process: ProcessContext, stack: ExitStac
     runner = _SingleRunRunner(config, process, Dialer(connector))
     stack.callback(runner.stop)
     stack.callback(asyncio.create_task(runner.report_outages()).cancel)
+    stack.callback(asyncio.create_task(runner.report_decoding()).cancel)
     return runner

@@ -7,12 +7,16 @@ import importlib
 from typing import TYPE_CHECKING, Any
 
 if TYPE_CHECKING:
-    from gpsl.data.image_dataset import ImageDataset
+    from gpsl.data.image_dataset import ImageDataset, load_image
     from gpsl.data.labels import compute_masked_bce_loss
 
-__all__ = ["ImageDataset", "compute_masked_bce_loss"]
+__all__ = ["ImageDataset", "compute_masked_bce_loss", "load_image"]
 
-_MODULE_BY_NAME = {"ImageDataset": "gpsl.data.image_dataset", "compute_masked_bce_loss": "gpsl.data.labels"}
+_MODULE_BY_NAME = {
+    "ImageDataset": "gpsl.data.image_dataset",
+    "compute_masked_bce_loss": "gpsl.data.labels",
+    "load_image": "gpsl.data.image_dataset",
+}
 
 
 def __getattr__(name: str) -> Any:

@@ -21,6 +21,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from gpsl.data.pixel_digests import ImageSize
 from gpsl.processes import Child, start_child
 
 DECODE_TIMEOUT_S = 60.0
@@ -56,7 +57,7 @@ class DecoderPool:
         """For each file that timed out, its `st_ctime_ns` and the time of the next attempt."""
         os.register_at_fork(after_in_child=self._idle_children.clear)  # DataLoader workers need their own.
 
-    def load_image(self, path: Path, height: int, width: int) -> NDArray[np.float32]:
+    def load_image(self, path: Path, *size: int) -> NDArray[np.float32]:
         """Return the result of `decode_image`.
 
         Raise ValueError for a corrupt file, and OSError if the file cannot be read or the child cannot run.
@@ -65,13 +66,13 @@ class DecoderPool:
         if time.monotonic() < retry_at and path.stat().st_ctime_ns == changed_at_ns:
             raise _DecodeTimeoutError
         try:
-            return self._decode_image(path, height, width)
+            return self._decode_image(path, size)
         except _DecodeTimeoutError:
             self._timeouts[path] = path.stat().st_ctime_ns, time.monotonic() + TIMEOUT_RETRY_INTERVAL_S
             raise
 
-    def _decode_image(self, path: Path, height: int, width: int) -> NDArray[np.float32]:
-        request = msgspec.msgpack.encode((os.fsencode(path.absolute()), height, width))
+    def _decode_image(self, path: Path, size: ImageSize) -> NDArray[np.float32]:
+        request = msgspec.msgpack.encode((os.fsencode(path.absolute()), *size))
         reply = None
         # The list may be empty, and an idle child may have exited. A new child then tries.
         with contextlib.suppress(IndexError, ChildProcessError):
@@ -79,7 +80,7 @@ class DecoderPool:
         if reply is None:
             reply = self._send_request(_start_decoder(), request, is_new=True)
         if not isinstance(reply, _Failure):
-            return np.frombuffer(reply, np.float32).reshape(height, width)
+            return np.frombuffer(reply, np.float32).reshape(size[:2])
         if reply.error_number is None:
             raise ValueError(reply.message)
         raise OSError(reply.error_number, reply.message, str(path))
@@ -144,14 +145,14 @@ def serve_decoder(config: DecoderConfig, parent_socket: socket.socket) -> None:
     configure_libraries()
     with Connection(parent_socket.detach()) as connection, contextlib.suppress(EOFError):
         while True:
-            path, height, width = msgspec.msgpack.decode(connection.recv_bytes())
+            path, *size = msgspec.msgpack.decode(connection.recv_bytes())
             reply: bytes | _Failure
             try:
                 try:
                     contents = read_image_file(Path(os.fsdecode(path)))
                 finally:
                     connection.send_bytes(b"")
-                reply = decode_image(contents, height, width).tobytes()
+                reply = decode_image(contents, *size).tobytes()
             except Exception as error:  # The decoders raise many exception types for corrupt input.
                 reply = _describe_failure(error)
             connection.send_bytes(msgspec.msgpack.encode(reply))

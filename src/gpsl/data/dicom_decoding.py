@@ -11,6 +11,7 @@ from pydicom.pixels.processing import apply_color_lut
 from pydicom.pixels.utils import get_expected_length, pixel_array
 
 from gpsl.data.dicom_frames import FrameMemoryError, register_plugin
+from gpsl.data.reduced_decoding import OVERLAY_BIT_POSITION_TAGS, read_reduced_pixels
 
 Pixels = NDArray[Any]
 
@@ -30,7 +31,6 @@ MAX_MEAN_OVERSHOOT = 1 / 8
 """As a share of the declared range, over the pixels that leave it."""
 MAX_MARKER_SHARE = 0.05
 """More signed pixels than this far beyond the range are not a burned-in marker."""
-_OVERLAY_BIT_POSITION_TAGS = [(group, 0x0102) for group in range(0x6000, 0x6020, 2)]
 
 
 def read_dicom(contents: bytes) -> pydicom.Dataset:
@@ -46,9 +46,15 @@ def read_dicom(contents: bytes) -> pydicom.Dataset:
     return dataset
 
 
-def decode_dicom(dataset: pydicom.Dataset) -> Pixels:
-    """Return (rows, columns) or (rows, columns, channels) pixels with an arbitrary offset and scale."""
-    pixels, stored_values = _clear_unused_bits(_read_pixels(dataset), dataset)
+def decode_dicom(dataset: pydicom.Dataset, min_side: int | None = None) -> Pixels:
+    """Return (rows, columns) or (rows, columns, channels) pixels with an arbitrary offset and scale.
+
+    With `min_side`, they may have a lower resolution whose sides reach that length.
+    """
+    if min_side and (reduced_pixels := read_reduced_pixels(dataset, min_side)) is not None:
+        pixels = stored_values = reduced_pixels
+    else:
+        pixels, stored_values = _clear_unused_bits(_read_pixels(dataset), dataset)
     is_inverted = (
         dataset.PhotometricInterpretation == "MONOCHROME1" or dataset.get("PresentationLUTShape") == "INVERSE"
     )
@@ -178,7 +184,7 @@ def _check_signed_range(pixels: Pixels, declared_bits: int, dataset: pydicom.Dat
 
 
 def _is_overlay_bit(bit_index: int, dataset: pydicom.Dataset) -> bool:
-    return any(tag in dataset and dataset[tag].value == bit_index for tag in _OVERLAY_BIT_POSITION_TAGS)
+    return any(tag in dataset and dataset[tag].value == bit_index for tag in OVERLAY_BIT_POSITION_TAGS)
 
 
 def _apply_palette(values: Pixels, dataset: pydicom.Dataset) -> Pixels:

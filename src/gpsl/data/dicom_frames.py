@@ -76,7 +76,7 @@ def _decode_checked_frame(frame: bytes, runner: DecodeRunner) -> bytes:
 
 def _decompress_frame(frame: bytes, runner: DecodeRunner) -> NDArray[Any]:
     if runner.transfer_syntax in uid.JPEGTransferSyntaxes:
-        if frame.rfind(END_OF_IMAGE) < frame.rfind(START_OF_SCAN):  # libjpeg would fill in the missing rows.
+        if START_OF_SCAN in frame[frame.rfind(END_OF_IMAGE) + 1 :]:  # libjpeg would fill in the missing rows.
             raise ValueError("the frame is truncated")
         # With equal colour spaces, libjpeg leaves the conversion to pydicom.
         colour_space = "RGB" if runner.samples_per_pixel == 3 else None

@@ -3,18 +3,21 @@
 import copy
 import functools
 import importlib
+import os
 from collections.abc import Callable, Iterable, Sequence
 from pathlib import Path
 
 import torch
 from torch.utils.data import Dataset
 
-from gpsl.data.image_files import UnreadableImageError, load_image
+from gpsl.data import image_files
+from gpsl.data.image_files import UnreadableImageError
 from gpsl.data.labels import read_labels
 from gpsl.data.labels_file import LabelsFile, open_labels_file
 from gpsl.data.patients import ImagePatients
 from gpsl.data.pixel_cache import load_cached_pixels
-from gpsl.data.pixel_digests import report_cached_pixels, report_pixels
+from gpsl.data.pixel_digests import ImageSize, report_cached_pixels, report_pixels
+from gpsl.data.pixel_store import LabelsSource, Section, open_section
 from gpsl.errors import ConfigurationError
 
 
@@ -37,8 +40,14 @@ class ImageDataset(Dataset[tuple[torch.Tensor, torch.Tensor]]):
     reports_pixels = True
     """The client compares them, and takes `directory` as a part of each id."""
 
+    reduced_decoding = False
+    """Off by default, because the pixels then differ from those of a copy in another format. Turn it on for
+    large JPEG 2000 or JPEG files, which decode up to 40 times as fast. See journal/decisions/clinic-rate.md.
+    """
+
     _labels_file: LabelsFile | None = None
     _patients: ImagePatients | None = None
+    _section: Section | None = None
 
     def __init__(
         self,
@@ -51,18 +60,16 @@ class ImageDataset(Dataset[tuple[torch.Tensor, torch.Tensor]]):
         other_findings: Sequence[str] = (),
         patient_column: str | None = None,
         image_size: int | tuple[int, int] = 224,
+        reduced_decoding: bool = False,
         transform: Callable[[torch.Tensor], torch.Tensor] | None = None,
     ) -> None:
-        importlib.import_module("gpsl.data.image_decoding")  # The import names a missing `images` extra.
+        self.height, self.width = _parse_image_size(image_size)
         if directory is None:
             raise ConfigurationError(
                 "ImageDataset has no directory; pass --data-dir to set `client.data_dir`"
             )
         self.directory = Path(directory).absolute()
-        self.height, self.width = (image_size, image_size) if isinstance(image_size, int) else image_size
-        if min(self.height, self.width) < 1:
-            raise ConfigurationError(f"image_size must be positive, not {image_size!r}")
-        self.transform = transform
+        self.reduced_decoding, self.transform = reduced_decoding, transform
         read_table = functools.partial(
             read_labels,
             self.directory / labels_file,
@@ -77,6 +84,9 @@ class ImageDataset(Dataset[tuple[torch.Tensor, torch.Tensor]]):
         self.sample_ids, self.labels, cells, column, _ = self._labels_file.copy_table()
         self._patients = ImagePatients(self.directory, self.sample_ids, cells, column)
         self.class_names = list(class_names)
+        paths = os.fsencode(self.directory / labels_file), os.fsencode(self.directory)
+        source = LabelsSource(*paths, list(class_names), path_column, list(other_findings))
+        self._section = open_section(source, self._get_size(), self.sample_ids)
 
     @functools.cached_property
     def sample_groups(self) -> list[str | None] | None:
@@ -108,11 +118,17 @@ class ImageDataset(Dataset[tuple[torch.Tensor, torch.Tensor]]):
         return len(self.sample_ids)
 
     def __getitem__(self, index: int) -> tuple[torch.Tensor, torch.Tensor]:
+        sample_id, path, size = self.sample_ids[index], self._get_path(index), self._get_size()
         if self._is_removed(index):
-            raise UnreadableImageError(f"the labels file no longer lists {self._get_path(index)}")
-        path = self._get_path(index)
-        pixels = load_cached_pixels((id(self), int(index)), lambda: load_image(path, self.height, self.width))
-        report_pixels(pixels, functools.partial(load_image, path), str(path) if self.stores_samples else None)
+            if self._section:
+                self._section.delete_entry(sample_id)
+            raise UnreadableImageError(f"the labels file no longer lists {path}")
+        decode_at_size = functools.partial(image_files.load_image, path)
+        load_pixels = functools.partial(decode_at_size, *size)
+        if self._section:
+            load_pixels = functools.partial(self._section.load_pixels, sample_id, path, size, load_pixels)
+        pixels = load_cached_pixels(path, size, load_pixels)
+        report_pixels(pixels, size, decode_at_size, str(path) if self.stores_samples else None)
         image = torch.from_numpy(pixels).unsqueeze(0)
         return image if self.transform is None else self.transform(image), self.labels[index].float()
 
@@ -121,7 +137,7 @@ class ImageDataset(Dataset[tuple[torch.Tensor, torch.Tensor]]):
         if self.stores_samples and len(self) == len(self.sample_ids):
             for path in map(self._get_path, indices):
                 report_cached_pixels(
-                    str(path), (self.height, self.width), functools.partial(load_image, path)
+                    str(path), self._get_size(), functools.partial(image_files.load_image, path)
                 )
 
     def get_sample_versions(self, indices: Iterable[int]) -> bytes:
@@ -147,3 +163,27 @@ class ImageDataset(Dataset[tuple[torch.Tensor, torch.Tensor]]):
 
     def _get_path(self, index: int) -> Path:
         return self.directory / self.sample_ids[index]
+
+    def _get_size(self) -> ImageSize:
+        return (self.height, self.width, 1) if self.reduced_decoding else (self.height, self.width)
+
+
+def load_image(
+    path: Path | str,
+    *,
+    image_size: int | tuple[int, int] = 224,
+    reduced_decoding: bool = False,
+    transform: Callable[[torch.Tensor], torch.Tensor] | None = None,
+) -> torch.Tensor:
+    """Return the input that an `ImageDataset` with the same arguments has for `path`, bit for bit."""
+    pixels = image_files.load_image(Path(path), *_parse_image_size(image_size), reduced_decoding)
+    image = torch.from_numpy(pixels).unsqueeze(0)
+    return image if transform is None else transform(image)
+
+
+def _parse_image_size(image_size: int | tuple[int, int]) -> tuple[int, int]:
+    importlib.import_module("gpsl.data.image_decoding")  # The import names a missing `images` extra.
+    height, width = (image_size, image_size) if isinstance(image_size, int) else image_size
+    if min(height, width) < 1:
+        raise ConfigurationError(f"image_size must be positive, not {image_size!r}")
+    return height, width

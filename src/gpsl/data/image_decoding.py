@@ -22,6 +22,7 @@ try:
     from PIL import ExifTags, Image, PngImagePlugin, UnidentifiedImageError
 
     from gpsl.data.dicom_decoding import Pixels, decode_dicom, read_dicom
+    from gpsl.data.reduced_decoding import reduce_jpeg
 except ImportError as error:
     raise ConfigurationError(
         f"gpsl.data.ImageDataset needs the `images` extra (Pillow, pydicom and imagecodecs): {error}; "
@@ -47,9 +48,9 @@ def read_image_file(path: Path) -> bytes:
     return path.read_bytes()
 
 
-def decode_image(contents: bytes, height: int, width: int) -> NDArray[np.float32]:
+def decode_image(contents: bytes, height: int, width: int, is_reduced: int = False) -> NDArray[np.float32]:
     """Return a (height, width) array from 0 (black) to 1 (white). A corrupt file may crash the process."""
-    pixels = _decode_pixels(contents)
+    pixels = _decode_pixels(contents, max(height, width) if is_reduced else None)
     row_count = max(1, STRIP_PIXEL_COUNT // pixels.shape[1])
     extrema, resized_strips = [], []
     for start in range(0, len(pixels), row_count):
@@ -66,11 +67,11 @@ def decode_image(contents: bytes, height: int, width: int) -> NDArray[np.float32
     return scaled
 
 
-def _decode_pixels(contents: bytes) -> Pixels:
+def _decode_pixels(contents: bytes, min_side: int | None) -> Pixels:
     has_preamble = contents[128:132] == b"DICM"
     if not has_preamble:
         with contextlib.suppress(UnidentifiedImageError):
-            return _decode_png_or_jpeg(contents)
+            return _decode_png_or_jpeg(contents, min_side)
     try:
         dataset = read_dicom(contents)
     except Exception as error:
@@ -78,14 +79,16 @@ def _decode_pixels(contents: bytes) -> Pixels:
             raise
         raise ValueError(f"not a DICOM, PNG or JPEG file with one image ({error})") from error
     _check_pixel_count(dataset.Rows, dataset.Columns)
-    return decode_dicom(dataset)
+    return decode_dicom(dataset, min_side)
 
 
-def _decode_png_or_jpeg(contents: bytes) -> Pixels:
+def _decode_png_or_jpeg(contents: bytes, min_side: int | None) -> Pixels:
     with Image.open(io.BytesIO(contents), formats=["PNG", "JPEG"]) as image:
         _check_pixel_count(image.height, image.width)
         image.verify()  # Decoding alone skips the checksums of a PNG's pixel data.
     with Image.open(io.BytesIO(contents), formats=["PNG", "JPEG"]) as image:
+        if min_side:
+            reduce_jpeg(image, contents, min_side)
         if image.tile[0][3] in ("LA;16B", "RGB;16B", "RGBA;16B"):  # Pillow would keep only the upper 8 bits.
             pixels = imagecodecs.png_decode(contents)
         elif image.mode in ("L", "I", "I;16"):

@@ -18,13 +18,13 @@ class UnreadableImageError(GpslError):
     """An image file is missing, corrupt or unsupported."""
 
 
-def load_image(path: Path, height: int, width: int) -> NDArray[np.float32]:
+def load_image(path: Path, height: int, width: int, is_reduced: int = False) -> NDArray[np.float32]:
     """Return the image at `path` as a (height, width) array from 0 (black) to 1 (white).
 
     An error of the host, such as an I/O error or a lack of memory, raises OSError: the file may be intact.
     """
     try:
-        return _decoder_pool.load_image(path, height, width)
+        return _decoder_pool.load_image(path, height, width, is_reduced)
     except ValueError as error:
         raise UnreadableImageError(f"cannot load {path}: {error}") from error
     except OSError as error:

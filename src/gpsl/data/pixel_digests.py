@@ -7,9 +7,10 @@ from contextvars import ContextVar
 import numpy as np
 from numpy.typing import NDArray
 
-ImageSize = tuple[int, int]
+ImageSize = tuple[int, ...]
+"""The height and the width, and a third value of 1 for reduced decoding, which changes the pixels too."""
 _Pixels = NDArray[np.float32]
-_Load = Callable[[int, int], _Pixels]
+_Load = Callable[..., _Pixels]
 
 _cached_digests: dict[int, int] = {}
 """Of the images that a subclass may have cached, by the hash of their path and size."""
@@ -37,12 +38,14 @@ class PixelCollector:
             self.digests[own_digest if size == own_size else _hash_pixels(load_at_size(*size))] = size
 
 
-def report_pixels(pixels: _Pixels, load_at_size: _Load, cached_path: str | None = None) -> None:
-    """`load_at_size` decodes the same file at another height and width.
+def report_pixels(
+    pixels: _Pixels, own_size: ImageSize, load_at_size: _Load, cached_path: str | None = None
+) -> None:
+    """`load_at_size` decodes the same file with the values of another `ImageSize`.
 
     `cached_path` is that file if the caller may cache the image, and later call `report_cached_pixels`.
     """
-    collector, own_size = _collector.get(), (pixels.shape[0], pixels.shape[1])
+    collector = _collector.get()
     if collector or cached_path:
         digest = _hash_pixels(pixels)
         if cached_path:

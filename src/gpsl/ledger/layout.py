@@ -62,9 +62,13 @@ class Layout(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
     compute_dtype: ElementType
     """The element type of the client model's output, which the server model receives."""
     gradient_dtype: ElementType | None = None
+    classes: Annotated[str, msgspec.Meta(max_length=64)] = ""
+    """Identifies the meaning of the labels, if the dataset has a `class_to_idx`."""
 
     def __str__(self) -> str:
-        return f"activations {self.activation} and labels {self.label}"
+        return f"activations {self.activation} and labels {self.label}" + (
+            self.classes and f" of {self.classes}"
+        )
 
     @property
     def value_count(self) -> int:
@@ -83,7 +87,9 @@ class Layout(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
         return label in self.list_validation_labels()
 
     def accepts_validation_layout(self, layout: "Layout") -> bool:
-        has_same_activations = msgspec.structs.replace(layout, label=self.label) == self
+        """A dataset without a class list agrees with every other."""
+        classes = layout.classes if layout.classes and self.classes else self.classes
+        has_same_activations = msgspec.structs.replace(layout, label=self.label, classes=classes) == self
         return has_same_activations and self.accepts_validation_label(layout.label)
 
     def select_validation_label(self, labels: Iterable[RowType]) -> RowType:

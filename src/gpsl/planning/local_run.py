@@ -188,7 +188,7 @@ class LocalRun:
         label = layout.select_validation_label(x.label for x in client_layouts.values() if x in group_indices)
         expected = msgspec.structs.replace(layout, label=label)
         for client, client_layout in client_layouts.items():
-            if client_layout != expected:
+            if client_layout.label != label or not expected.accepts_validation_layout(client_layout):
                 detail = (
                     f"the validation samples of client {client} have {client_layout}, expected {expected}"
                 )

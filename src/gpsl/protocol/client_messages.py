@@ -324,6 +324,8 @@ class DatasetLoaded(Message, tag="DatasetLoaded"):
     """Loads of datasets or samples have returned. They block the heartbeats. This needs no session."""
 
     duration_s: Annotated[float, Meta(ge=0)]
+    needs_pixel_cache: bool | None = None
+    """If set, whether the client has lately spent most of its time decoding images, and has no such cache."""
 
 
 class Problem(Message, tag="Problem"):

@@ -163,6 +163,8 @@ class LeaderStatus(msgspec.Struct):
     """The clients in `client_problems` whose host or data fails. They retry until the timeout."""
     slowest_clients: list[SlowClient] = []
     """The clients that training has waited for longest."""
+    decoding_clients: list[str] = []
+    """The clients that spend most of their time decoding images, and have no pixel cache."""
     resumes_at: datetime | None = None
     """Set outside the run's training hours."""
     speed: Speed | None = None

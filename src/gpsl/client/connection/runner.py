@@ -40,6 +40,7 @@ from gpsl.client.shared_task import ClientScope, SharedTask
 from gpsl.client.task_scope import TaskScopeProxy, call_task_code, call_with_running_loop
 from gpsl.client.worker import ClientWorker
 from gpsl.consensus.replica_set import ReplicaSet
+from gpsl.data.pixel_cache import keep_recent_pixels
 from gpsl.deployment.revocation_file import RevocationFile
 from gpsl.errors import ConfigurationError, GpslError
 from gpsl.model.loading import import_task_class
@@ -81,6 +82,7 @@ class ComputeResources:
     def __init__(
         self, device: torch.device, has_own_host: bool = False, policy: ClientPolicy | None = None
     ) -> None:
+        keep_recent_pixels()
         self._policy = policy
         self._device = device
         self._has_own_host = has_own_host

@@ -163,9 +163,9 @@ class RowReader:
                 for row in _iterate_interruptibly(rows.tolist(), self.engine.on_progress):
                     if samples and self._is_random:
                         self._seed_generators(_get_sample_keys(keys, len(samples)))
-                    started_at = time.perf_counter()
+                    started_at = time.monotonic()
                     samples.append(self.dataset[row])
-                    self._parallel_loads.record_own_load(time.perf_counter() - started_at)
+                    self._parallel_loads.record_own_load(time.monotonic() - started_at)
                     if self._parallel_loads.start_if_worthwhile():
                         break
         except Exception:
@@ -180,7 +180,7 @@ class RowReader:
     def _load_value(self, rows: Array, keys: Keys) -> Any:
         """Return the sample of a job of one sample, or else the batch."""
         self._seed_generators(keys)
-        started_at = time.perf_counter()
+        started_at = time.monotonic()
         with self._report_cached_images(rows):
             if self._has_load_batch:
                 value = _copy_batch(self.dataset.load_batch(rows))
@@ -190,7 +190,7 @@ class RowReader:
                     for row in _iterate_interruptibly(rows.tolist(), self.engine.on_progress)
                 ]
                 value = value[0] if self._has_sample_jobs else default_collate(value)
-        self._parallel_loads.record_own_load(time.perf_counter() - started_at)
+        self._parallel_loads.record_own_load(time.monotonic() - started_at)
         return value
 
     def _take_values(self, jobs: list[Job]) -> list[Any]:

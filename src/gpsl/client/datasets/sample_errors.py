@@ -66,17 +66,27 @@ def measure_burst(
     sample_count: int,
     failed_indices: Sequence[int],
     requested_count: int,
+    is_request_current: bool = False,
 ) -> int:
     """Return 0 if the failures of a request are isolated, or else a low estimate of the unreadable samples.
 
     Three groups can show a burst: the request, random samples, and a failed sample's neighbours in the
-    sample list, which usually share its directory.
+    sample list, which usually share its directory. A large request that has just been checked stands in for
+    the random samples, because a client's order is uniform.
     """
     if sample_count <= RANDOM_PROBE_COUNT:
         failed_count = sum(map(is_unreadable, range(sample_count)))
         return failed_count if _is_burst(failed_count, sample_count) else 0
-    index = failed_indices[0]
-    probes = np.random.default_rng(index).choice(sample_count, RANDOM_PROBE_COUNT, replace=False).tolist()
+    if (
+        is_request_current
+        and requested_count >= RANDOM_PROBE_COUNT
+        and not (
+            _is_burst(len(failed_indices), requested_count)
+            or find_unreadable_ranges(is_unreadable, sample_count, failed_indices)
+        )
+    ):
+        return 0
+    probes = draw_probes(sample_count, failed_indices[0])
     failed_count = sum(map(is_unreadable, probes[:INITIAL_PROBE_COUNT]))
     if failed_count:
         failed_count += sum(map(is_unreadable, probes[INITIAL_PROBE_COUNT:]))
@@ -88,6 +98,11 @@ def measure_burst(
         return 0
     low_fraction = (failed_count - 2 * math.sqrt(failed_count)) / RANDOM_PROBE_COUNT
     return max(MIN_BURST_COUNT, len(failed_indices), int(low_fraction * sample_count))
+
+
+def draw_probes(sample_count: int, seed: int) -> list[int]:
+    probe_count = min(RANDOM_PROBE_COUNT, sample_count)
+    return list(map(int, np.random.default_rng(seed).choice(sample_count, probe_count, replace=False)))
 
 
 def find_unreadable_ranges(

@@ -11,10 +11,12 @@ from typing import Any
 
 import numpy as np
 import torch
+from msgspec.structs import replace
 from torch.utils._pytree import tree_leaves
 from torch.utils.data import Dataset, TensorDataset, default_collate
 
 from gpsl.client.datasets.batch_mixing import check_batch_mixing
+from gpsl.client.datasets.class_lists import describe_classes
 from gpsl.client.datasets.dataset_layers import iterate_base_datasets
 from gpsl.client.datasets.row_reader import RowReader
 from gpsl.client.datasets.sample_errors import describe_kind, find_host_error
@@ -86,11 +88,11 @@ class SampleLoader(RowReader):
             self._generators = PrivateGenerators(dataset)  # The first load may have created some.
             row = self._select_typical_row(row)
             with convert_task_errors("the client model's forward pass"):
-                started_at = time.perf_counter()
+                started_at = time.monotonic()
                 inputs, labels = self.load_rows(np.array([row, row]), "probe")
-                max_count = int(2 * MAX_REPETITION_S / (time.perf_counter() - started_at))
+                max_count = int(2 * MAX_REPETITION_S / max(time.monotonic() - started_at, 1e-6))
                 self._sample_shapes = _list_shapes((inputs, labels))
-                self.layout = engine.measure_layout(inputs, labels)
+                self.layout = self._measure_layout(inputs, labels)
                 if not engine.is_model_checked:
                     self._check_weight_independence(np.array([row, row]))
                     check_batch_mixing(self, row)
@@ -161,11 +163,15 @@ class SampleLoader(RowReader):
         """Divide the rows of `load_batch` into halves, because its cost is mostly that of the call."""
         if not self._has_load_batch or stop - start <= 2:
             return {index: error for index in range(start, stop) if (error := self.check_row(rows[index]))}
-        errors, middle = dict[int, Exception](), (start + stop) // 2
-        for part_start, part_stop in (start, middle), (middle, stop):
-            if not self._is_typical_batch(rows[part_start:part_stop]):
-                errors |= self._find_row_errors(rows, part_start, part_stop)
-        return errors
+        middle = (start + stop) // 2
+        if self._is_typical_batch(rows[start:middle]):
+            return self._find_row_errors(rows, middle, stop)
+        errors = self._find_row_errors(rows, start, middle)
+        return (
+            errors
+            if self._is_typical_batch(rows[middle:stop])
+            else errors | self._find_row_errors(rows, middle, stop)
+        )
 
     def _is_typical_batch(self, rows: Array) -> bool:
         with contextlib.suppress(Exception):
@@ -209,9 +215,14 @@ class SampleLoader(RowReader):
         """Inputs may vary in shape if they are never collated, and if the activations do not."""
         if (shapes := _list_shapes((inputs, labels))) != (self._sample_shapes or shapes):
             is_collated = self.chunk_size > 1 and not self._has_load_batch
-            if is_collated or self.engine.measure_layout(inputs, labels) != self.layout:
+            if is_collated or self._measure_layout(inputs, labels) != self.layout:
                 actual, expected = ([*map(list, group or ())] for group in (shapes, self._sample_shapes))
                 raise SampleShapeError(f"its tensors have the shapes {actual}, expected {expected}")
+
+    def _measure_layout(self, inputs: Any, labels: torch.Tensor) -> Layout:
+        """The layout that a run of 0.6.0 or earlier has stored lacks the classes."""
+        classes = describe_classes(self.dataset) if self.engine.settings.has_sample_seeds else ""
+        return replace(self.engine.measure_layout(inputs, labels), classes=classes)
 
     def _select_typical_row(self, default_row: int) -> int:
         """Return a row whose shapes another row has too."""

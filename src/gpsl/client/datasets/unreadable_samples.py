@@ -9,7 +9,12 @@ import numpy as np
 
 from gpsl.client.datasets.manifest import MISSING
 from gpsl.client.datasets.open_epochs import EpochData, OpenEpochs
-from gpsl.client.datasets.sample_errors import find_unreadable_ranges, measure_burst
+from gpsl.client.datasets.sample_errors import (
+    INITIAL_PROBE_COUNT,
+    draw_probes,
+    find_unreadable_ranges,
+    measure_burst,
+)
 from gpsl.client.passes.chunks import Chunk
 from gpsl.data.dicom_patients import has_readable_patient
 from gpsl.errors import DataError
@@ -115,7 +120,10 @@ def _measure_burst(
 ) -> int:
     data = epochs.select_epoch(failures[0][0])
     indices = [index for other, index in failures if other is data]
-    burst_size = measure_burst(data.is_unreadable, data.committed_list.sample_count, indices, requested_count)
+    sample_count, is_current = data.committed_list.sample_count, not data.loader.has_processes
+    probes = np.array(draw_probes(sample_count, indices[0])[:INITIAL_PROBE_COUNT])
+    with data.loader.prefetch_rows(data.committed_list.get_rows(probes)):
+        burst_size = measure_burst(data.is_unreadable, sample_count, indices, requested_count, is_current)
     if not all(epochs.select_epoch(other).is_unreadable(index) for other, index in failures):
         raise DataError("samples were unreadable for a moment")  # An outage ended during the probes.
     if burst_size and data.allocation and MISSING in data.committed_list.get_rows(np.array(indices)):

@@ -19,6 +19,7 @@ from gpsl.client.datasets.sample_loader import (
     raise_if_host_error,
 )
 from gpsl.client.loaders.parallel_loads import MAX_AGE_S
+from gpsl.client.passes.decoding_meter import DECODING_METER
 from gpsl.client.passes.inputs import hash_batch, measure_magnitude
 from gpsl.client.passes.pass_cache import ChunkKey
 from gpsl.data.pixel_digests import ImageSize, PixelCollector
@@ -158,8 +159,11 @@ def _recheck_tail(chunk: Chunk) -> None:
 
 
 def read_chunk(loader: SampleLoader, chunk: Chunk) -> LoadedBatch:
+    started_at = time.monotonic()
     with PixelCollector() as digests:
         inputs, labels = loader.load_checked_rows(chunk.dataset_rows, *chunk.key)
+    if digests:
+        DECODING_METER.waited_s += time.monotonic() - started_at
     return _check_batch(loader, inputs, labels, digests)
 
 

@@ -445,7 +445,9 @@ class Evaluation:
     def _check_reply(self, reply: ValidationReply, layout: Layout, row_count: int, max_rows: int) -> str:
         if reply.error:
             return f"{VALIDATION_FAILURE_PREFIX}{reply.error}; see the client's log"
-        if reply.layout not in (None, layout):
+        if reply.layout and not (
+            reply.layout.label == layout.label and layout.accepts_validation_layout(reply.layout)
+        ):
             return f"its validation samples have {reply.layout}, expected {layout}"
         if row_count + reply.skipped_count > max(0, min(max_rows, reply.total_rows - reply.first_row)):
             return f"its validation reply has {row_count + reply.skipped_count} rows, more than requested"

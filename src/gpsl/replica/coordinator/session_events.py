@@ -155,6 +155,8 @@ def _handle_client_event(leader: RunLeader, client: int, event: wire.ClientEvent
             leader.rechecks.handle_changed_rows(client, event)
         case WindowsChanged():
             leader.rechecks.handle_changed_windows(event)
+        case wire.DatasetLoaded() if event.needs_pixel_cache is not None:
+            leader.membership.needs_pixel_cache[client] = event.needs_pixel_cache
         case wire.DatasetLoaded():
             timeout_s = leader.run.settings.cluster.departure_timeout_s
             leader.membership.timers.record_load(client, event.duration_s, timeout_s)

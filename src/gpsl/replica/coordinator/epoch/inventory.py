@@ -243,4 +243,7 @@ def collect_split_summaries(inventories: dict[int, Inventory]) -> dict[int, byte
 
 
 def describe_layout_mismatch(inventory: Inventory, layout: Layout | None) -> str:
-    return f"its {inventory.sample_count} samples have {inventory.layout}, expected {layout}"
+    text = f"its {inventory.sample_count} samples have {inventory.layout}, expected {layout}"
+    if inventory.layout and layout and inventory.layout.classes != layout.classes:
+        text += "; give every client a directory for each class, or the dataset a fixed list of classes"
+    return text

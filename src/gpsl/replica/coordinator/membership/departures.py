@@ -49,6 +49,8 @@ class Membership:
         choose the client again, so it waits for the epoch after."""
         self.outage_clients: set[int] = set()
         """The clients whose last problem was an outage."""
+        self.needs_pixel_cache: dict[int, bool] = {}
+        """The last such report of each client."""
         self.blocked_clients = set(run.timers.blocked_clients)
         """The clients whose own pass, and not an outage, has kept them silent before their last return."""
         self.presence = Presence(run, proposer, sessions)

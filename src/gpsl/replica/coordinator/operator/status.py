@@ -129,6 +129,9 @@ def build_leader_status(state: ClusterState, leader: RunLeader, has_validation: 
             api.SlowClient(names[client], *msgspec.structs.astuple(activity))
             for client, activity in commands.rank_activities(leader.activity.get_totals(), MAX_LISTED_CLIENTS)
         ],
+        decoding_clients=[
+            names[c] for c, is_needed in leader.membership.needs_pixel_cache.items() if is_needed
+        ],
         resumes_at=leader.resumes_at,
         speed=leader.speed_meter.estimate_speed(length, max_sample_counts),
         prefetch=_build_prefetch_status(leader, names),
