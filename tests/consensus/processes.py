@@ -11,11 +11,12 @@ import sys
 import msgspec
 import uvloop
 
-from gpsl.consensus.interface import Committed, ConsensusOutput, Propose, Subscribe
+from gpsl.consensus.interface import Committed, ConsensusOutput, HealthAcknowledgement, Propose, Subscribe
 from gpsl.consensus.process import ConsensusConfig, serve_consensus
 from gpsl.consensus.replica_set import ReplicaAddress, ReplicaSet
 from gpsl.deployment.provision import provision_cluster
 from gpsl.transport.connection import Connection, attach_local_socket
+from gpsl.transport.shared_buffer import BufferChannel
 
 
 def reserve_port():
@@ -52,18 +53,22 @@ class ReplicaProcess:
         self.process = None
         self.status = None
         self.entries = []
+        self.acknowledged = asyncio.Event()
 
     async def start(self):
         self.status, self.entries = None, []
         own_socket, child_socket = socket.socketpair()
-        with child_socket:
-            arguments = [msgspec.json.encode(self.config).decode(), str(child_socket.fileno())]
+        self.channel, buffer_socket = BufferChannel.create_pair()
+        with child_socket, buffer_socket:
+            config = msgspec.structs.replace(self.config, buffer_descriptor=buffer_socket.fileno())
+            arguments = [msgspec.json.encode(config).decode(), str(child_socket.fileno())]
             self.process = subprocess.Popen(
-                [sys.executable, __file__, *arguments], pass_fds=[child_socket.fileno()]
+                [sys.executable, __file__, *arguments], pass_fds=[child_socket.fileno(), buffer_socket.fileno()]
             )
         self.connection = Connection(
             msgspec.msgpack.Decoder(ConsensusOutput), self.handle_output, lambda _: None
         )
+        self.connection.encoder = self.channel.encoder
         await attach_local_socket(own_socket, self.connection)
         self.connection.send(Subscribe(0))
 
@@ -72,9 +77,13 @@ class ReplicaProcess:
             self.process.kill()
             self.process.wait()
             self.connection.abort()
+            self.channel.close()
         self.process = self.status = None
 
     def handle_output(self, output):
+        if isinstance(output, HealthAcknowledgement):
+            self.acknowledged.set()
+            return
         if isinstance(output, Committed):
             assert output.entries[0].index == len(self.entries) + 1
             self.entries += output.entries
