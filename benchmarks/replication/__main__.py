@@ -46,7 +46,10 @@ def route_through_proxies(configs, link_settings):
     for config in configs:
         _, proxy_addresses = start_uplink([other.listen_address for other in configs], link_settings)
         config.replicas = ReplicaSet.from_addresses(
-            [msgspec.structs.replace(addresses[i], peer_port=port) for i, (_, port) in enumerate(proxy_addresses)]
+            [
+                msgspec.structs.replace(addresses[i], peer_port=port)
+                for i, (_, port) in enumerate(proxy_addresses)
+            ]
         )
 
 

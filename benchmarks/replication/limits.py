@@ -51,7 +51,10 @@ def _measure_streams(bundle_directory, stream_count, part_count, link_settings):
     addresses = [listener.getsockname() for listener in listeners]
     if link_settings.is_shaped:
         proxy, addresses = start_uplink(addresses, link_settings)
-    credentials, barrier = Credentials.from_directory(Path(bundle_directory)), context.Barrier(stream_count + 1)
+    credentials, barrier = (
+        Credentials.from_directory(Path(bundle_directory)),
+        context.Barrier(stream_count + 1),
+    )
     for listener, address in zip(listeners, addresses, strict=True):
         context.Process(target=_receive_parts, args=(listener, credentials, part_count)).start()
         context.Process(target=_send_parts, args=(address, credentials, part_count, barrier)).start()

@@ -44,7 +44,9 @@ def start_uplink(target_addresses, settings):
     for listener in listeners:
         listener.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4 * READ_BYTES)
     routes = list(zip(listeners, target_addresses, strict=True))
-    process = multiprocessing.get_context("spawn").Process(target=_serve, args=(routes, settings), daemon=True)
+    process = multiprocessing.get_context("spawn").Process(
+        target=_serve, args=(routes, settings), daemon=True
+    )
     process.start()
     return process, [listener.getsockname() for listener in listeners]
 

@@ -61,6 +61,12 @@ def share_heap_among_threads() -> None:
     _set_allocator_option(_M_ARENA_MAX, 1)
 
 
+def reuse_freed_buffers(max_retained_bytes: int) -> None:
+    """Like `retain_freed_memory`, within a limit, and only for allocations below `MIN_MAPPED_BYTES`."""
+    _set_allocator_option(_M_MMAP_THRESHOLD, MIN_MAPPED_BYTES)
+    _set_allocator_option(_M_TRIM_THRESHOLD, max_retained_bytes)
+
+
 def _set_allocator_option(option: int, value: int) -> None:
     if set_option := getattr(ctypes.CDLL(None), "mallopt", None):
         set_option(option, value)

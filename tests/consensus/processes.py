@@ -63,7 +63,8 @@ class ReplicaProcess:
             config = msgspec.structs.replace(self.config, buffer_descriptor=buffer_socket.fileno())
             arguments = [msgspec.json.encode(config).decode(), str(child_socket.fileno())]
             self.process = subprocess.Popen(
-                [sys.executable, __file__, *arguments], pass_fds=[child_socket.fileno(), buffer_socket.fileno()]
+                [sys.executable, __file__, *arguments],
+                pass_fds=[child_socket.fileno(), buffer_socket.fileno()],
             )
         self.connection = Connection(
             msgspec.msgpack.Decoder(ConsensusOutput), self.handle_output, lambda _: None

@@ -240,3 +240,12 @@ def test_content_that_does_not_match_its_digest_is_never_committed(replica_count
     cluster.wait_until(lambda: cluster.get_leader() and cluster.get_leader().process.status.term > term, 100)
     cluster.commit(b"intact", build_state(1))
     cluster.wait_for_payloads([b"intact"])
+
+
+def test_the_fastest_follower_gets_an_entry_only_when_a_quorum_has_nearly_all_its_blobs():
+    cluster = MeteredScenario(5)
+    cluster.rates = {(0, 1): 8000, (0, 2): 2000, (0, 3): 1000, (0, 4): 1000}
+    cluster.propose(0, b"entry", build_state(0, 20))
+    last_index = cluster.get_replica(1).log.last_index
+    cluster.wait_until(lambda: cluster.get_replica(1).log.last_index > last_index)
+    assert cluster.received_bytes[2].total() >= 20 * BLOB_BYTES - LIMITS.priority_bytes

@@ -36,6 +36,12 @@ class DiskQueue:
         if len(queue) == 1:
             self._start_job(key)
 
+    def submit_unless_waiting(self, key: Hashable, job: Callable[[], Any]) -> None:
+        """Each job takes an iteration of the event loop, so equal ones must not accumulate."""
+        queue = self._queues.get(key, ())
+        if len(queue) < 2 or queue[-1][0] != job:
+            self.submit(key, job)
+
     def retry_failed_jobs(self) -> None:
         while self._retry_keys:
             self._start_job(self._retry_keys.pop())

@@ -26,7 +26,7 @@ from gpsl.consensus.recovery.startup import Startup
 from gpsl.consensus.recovery.stored_state import StoredState
 from gpsl.consensus.replica import Replica
 from gpsl.consensus.replica_set import ReplicaSet
-from gpsl.heap import share_heap_among_threads
+from gpsl.heap import reuse_freed_buffers, share_heap_among_threads
 from gpsl.processes import read_cpu_time
 from gpsl.storage.blobs import BLOB_DIRECTORY
 from gpsl.storage.files import LocalFileSystem, StorageError, create_directory, lock_directory
@@ -40,6 +40,8 @@ logger = logging.getLogger(__name__)
 TICKS_PER_ELECTION_TIMEOUT = 40
 WATCH_INTERVAL_S = 0.25
 DISK_THREAD_COUNT = 16
+RETAINED_HEAP_BYTES = 64 * 2**20
+"""Page faults for the chunks of each new blob would take a third of a follower's event loop."""
 
 Job = Callable[[], None]
 
@@ -75,6 +77,7 @@ def _run_disk_threads() -> Iterator[Callable[[Job], None]]:
     """Yield a function that starts a job. A `Future` for each job adds 0.1 to 0.2 ms to a commit."""
     jobs: SimpleQueue[Job | None] = SimpleQueue()
     share_heap_among_threads()
+    reuse_freed_buffers(RETAINED_HEAP_BYTES)
 
     def run_jobs() -> None:
         while (job := jobs.get()) is not None:

@@ -123,8 +123,8 @@ class BlobStore:
     def stage_chunks(self, chunks: Sequence[Buffer], staged: StagedBlob | None) -> StagedBlob:
         """Start to hash and write the beginning of a blob, or the chunks appended since the last call."""
         staged = staged or self._create_staged_blob(chunks)
-        self._disk.submit(("hash", staged.number % LANE_COUNT), staged.hash_new_chunks)
-        self._disk.submit(("stage", staged.number % LANE_COUNT), staged.write_new_chunks)
+        self._disk.submit_unless_waiting(("hash", staged.number % LANE_COUNT), staged.hash_new_chunks)
+        self._disk.submit_unless_waiting(("stage", staged.number % LANE_COUNT), staged.write_new_chunks)
         return staged
 
     def discard_staged_blob(self, staged: StagedBlob | None) -> None:

@@ -49,7 +49,7 @@ class Outbox:
         self.unsent_bytes = self.sent_bytes = 0
         """Of blobs."""
         self.max_sent_bytes = math.inf
-        """Chunks wait while `sent_bytes` has reached this."""
+        """While `sent_bytes` has reached this, the items behind a blob wait, even if all of it has left."""
 
     def clear_items(self) -> None:
         self.items.clear()

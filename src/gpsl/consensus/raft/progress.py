@@ -7,6 +7,7 @@
 - The next entries are chosen only when the earlier blobs have left. So a slow follower skips the states that
   were released meanwhile, and goes from one complete state to the newest committed one.
 - The followers that would complete a quorum first get the link to themselves, except for a small share.
+  They get the entry together: a successor would have to complete an entry that only it has, before its own.
 
 Times are in election timeouts.
 """
@@ -125,7 +126,7 @@ class Progress:
         """Call this on every tick. It ends the throttling."""
         outbox = self.outbox
         self.recent_bytes, self._measured_bytes = outbox.sent_bytes - self._measured_bytes, outbox.sent_bytes
-        if outbox.unsent_bytes and outbox.max_sent_bytes == math.inf:
+        if outbox.unsent_bytes and outbox.sent_bytes < outbox.max_sent_bytes:
             decay = 0.5 ** (elapsed_time / RATE_HALF_LIFE)
             self.busy_time = decay * self.busy_time + elapsed_time
             self._busy_bytes = decay * self._busy_bytes + self.recent_bytes
@@ -193,6 +194,8 @@ def throttle_slower_followers(
     peer_ids = sorted(voters, key=get_rank)
     count = next((count for count in range(len(peer_ids)) if is_quorum(peer_ids[:count])), 0)
     if count and (last := voters[peer_ids[count - 1]]).outbox.unsent_bytes > min_bytes:
+        for outbox in (voters[peer_id].outbox for peer_id in peer_ids[: count - 1]):
+            outbox.max_sent_bytes = outbox.sent_bytes + outbox.unsent_bytes
         for progress in map(voters.__getitem__, peer_ids[count:]):
             limit = min(progress.previous_limit, progress.outbox.sent_bytes)
             progress.outbox.max_sent_bytes = limit + THROTTLED_SHARE * last.recent_bytes
