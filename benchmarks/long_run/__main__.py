@@ -132,12 +132,13 @@ class LongRun:
         log_path = self.directory.logs / f"replica-{successor}.log"
         recovery_count = log_path.read_text().count(RECOVERY_MESSAGE)
         self.cluster.start_replica(successor)
-        await wait_until(lambda: log_path.read_text().count(RECOVERY_MESSAGE) > recovery_count)
+        recovery_s = await wait_until(lambda: log_path.read_text().count(RECOVERY_MESSAGE) > recovery_count)
         started_at = time.monotonic()
         self.cluster.kill_replica(leader)
         link_count = self._count_applied_links(leader)
         await wait_until(lambda: max(map(self._count_applied_links, REPLICAS)) > link_count + 1)
         return {
+            "wiped_recovery_seconds": recovery_s,
             "failover_seconds": round(time.monotonic() - started_at, 2),
             "steps_left_to_replay": link_count - self._count_applied_links(successor),
         }

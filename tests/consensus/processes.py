@@ -69,7 +69,7 @@ class ReplicaProcess:
         self.connection = Connection(
             msgspec.msgpack.Decoder(ConsensusOutput), self.handle_output, lambda _: None
         )
-        self.connection.encoder = self.channel.encoder
+        self.connection.encoder = self.channel
         await attach_local_socket(own_socket, self.connection)
         self.connection.send(Subscribe(0))
 

@@ -208,7 +208,7 @@ def test_a_directory_of_metadata_version_1_opens_whole_and_is_upgraded():
     cluster.restart(0)
     cluster.wait_for_payloads([*payloads, b"4"])
     cluster.check_disks()
-    assert [file_system.read(name)[8] for name in ("vote", "checkpoint")] == [4, 4]
+    assert [file_system.read(name)[8] for name in ("vote", "checkpoint")] == [5, 5]
 
 
 def test_a_power_loss_after_a_kill_at_each_file_operation_loses_no_blob():

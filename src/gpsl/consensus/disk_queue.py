@@ -38,8 +38,8 @@ class DiskQueue:
 
     def submit_unless_waiting(self, key: Hashable, job: Callable[[], Any]) -> None:
         """Each job takes an iteration of the event loop, so equal ones must not accumulate."""
-        queue = self._queues.get(key, ())
-        if len(queue) < 2 or queue[-1][0] != job:
+        queue = self._queues.get(key)
+        if queue is None or len(queue) < 2 or queue[-1][0] != job:
             self.submit(key, job)
 
     def retry_failed_jobs(self) -> None:

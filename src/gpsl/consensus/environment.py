@@ -61,6 +61,8 @@ class Limits:
     """Of a batch. Each multiple of this in one blob's size delays the next batch by one more interval."""
     max_unapplied_entries: int = 4096
     """An application that lags further behind the commit index is replaying the log, and is not ready."""
+    min_skipped_entries: int = 8192
+    """A follower that lacks this many committed entries skips them, and fetches them in the background."""
 
 
 class Clock:

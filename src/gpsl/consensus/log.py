@@ -6,18 +6,21 @@ An entry is written when its record is fsynced, durable when the blobs that came
 when it is durable and committed. An uncommitted entry is accepted only together with its blobs. A committed
 entry is accepted without them, since they may be collected everywhere; the ones that still have a
 reference become `BlobStore.missing`.
+The records in `skipped_range` are stable elsewhere, and absent here (see `recovery.backfill`).
 """
 
 import logging
 from bisect import bisect_right
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from functools import partial
+
+from msgspec.structs import replace
 
 from gpsl.consensus.blobs.store import BlobStore
 from gpsl.consensus.disk_queue import Callback, DiskQueue
 from gpsl.consensus.environment import Limits
 from gpsl.consensus.interface import Entry, TermId
-from gpsl.consensus.log_segments import LOG_DIRECTORY, CorruptLogError, scan_log
+from gpsl.consensus.log_segments import LOG_DIRECTORY, CorruptLogError, find_invalid_record, scan_log
 from gpsl.consensus.messages import LogPosition
 from gpsl.consensus.metadata import LogSummary, store_metadata
 from gpsl.consensus.recovery.stored_state import StoredState
@@ -49,6 +52,7 @@ class ReplicatedLog:
         self._scrub_index = 1
         self.corruption: CorruptLogError | None = None
         self.checkpoint_index = state.checkpoint_index
+        self.skipped_range = self._checkpoint_range = range(*state.committed.skipped_range)
         self.last_index = self.commit_index = self.stable_index = state.committed.index
         for entry in state.uncommitted_entries:
             self.append_entry(entry)
@@ -65,6 +69,15 @@ class ReplicatedLog:
     @property
     def replicas_index(self) -> int:
         return self._replica_sets[-1][0]
+
+    @property
+    def is_complete(self) -> bool:
+        """Whether the disk has every stable entry and every referenced blob."""
+        return not (self.blobs.missing or self.skipped_range)
+
+    @property
+    def is_replica_set_settled(self) -> bool:
+        return self.replicas.phase == "stable" and self.replicas_index <= self.stable_index
 
     def get_replicas(self, index: int) -> ReplicaSet:
         """Return the set in effect at `index`, which is at least the stable index."""
@@ -107,7 +120,7 @@ class ReplicatedLog:
         self.blobs.add_entry(entry)
 
     def conflicts_with_commit(self, previous_position: LogPosition, entries: list[Entry]) -> bool:
-        positions = [previous_position, *map(_get_entry_position, entries)]
+        positions = [previous_position, *map(get_entry_position, entries)]
         return any(
             position[1] <= self.commit_index and not self.has_position(position) for position in positions
         )
@@ -116,7 +129,7 @@ class ReplicatedLog:
         """Adopt another log's entries after the matching `previous_index`. Return the last matching index."""
         match_index = previous_index
         for entry in entries:
-            if not self.has_position(_get_entry_position(entry)):
+            if not self.has_position(get_entry_position(entry)):
                 if entry.index > commit_index and not all(blob in self.blobs for blob in entry.added_blobs):
                     break
                 self.truncate_after(match_index)
@@ -124,6 +137,64 @@ class ReplicatedLog:
             match_index = entry.index
         self.commit_through(min(commit_index, match_index))
         return match_index
+
+    def merge_summary(self, match_index: int, summary: LogSummary) -> int:
+        """Continue after the `summary` of another log, which this one matches through `match_index`.
+
+        Return the last matching index. Nothing is skipped while earlier writes are pending.
+        """
+        index, term = summary.index, summary.term_starts[-1][1]
+        if self.has_position((term, index, summary.term_nonces[term])):
+            return index
+        self.truncate_after(match_index)
+        self.commit_through(match_index)
+        is_writing = self._pending_write_index is not None or self._is_checkpoint_pending
+        if is_writing or self.stable_index < match_index:
+            return match_index
+
+        def store_summary() -> None:
+            self._writer.skip_records(match_index + 1, index + 1)
+            store_metadata(self._file_system, checkpoint)
+
+        def finish_skip(_: None) -> None:
+            self._pending_write_index, self._is_checkpoint_pending = None, False
+            self.written_index = self.durable_index = self.stable_index = self.checkpoint_index = index
+            self.blobs.replace_references(summary.reference_counts, index)
+
+        logger.warning("skipping log entries %d to %d, which are fetched later", match_index + 1, index)
+        first_index = self.skipped_range.start if self.skipped_range else match_index + 1
+        self.skipped_range = range(first_index, index + 1)
+        checkpoint = replace(summary, skipped_range=(first_index, index + 1))
+        self._term_starts, self._term_nonces = list(summary.term_starts), dict(summary.term_nonces)
+        if summary.replicas and summary.replicas.version > self.replicas.version:
+            self._replica_sets.append((index, summary.replicas))
+        self._entries, self._cached_bytes = {}, 0
+        self.last_index = self.commit_index = self._pending_write_index = index
+        self._is_checkpoint_pending = True
+        self._disk.submit("log", store_summary, finish_skip)
+        return index
+
+    def write_skipped_entries(self, entries: list[Entry], on_done: Callable[[bool], None]) -> None:
+        """Write some of the first `entries` of `skipped_range`. `on_done` gets False after a failure."""
+        first_index, last_index = entries[0].index, entries[-1].index
+
+        def write_records() -> int:
+            next_index = self._writer.repair(entries, last_index)
+            if next_index == first_index:  # The record was written before a restart or a further skip.
+                return find_invalid_record(self._file_system, first_index, last_index)
+            return next_index
+
+        def finish_write(next_index: int) -> None:
+            self.skipped_range = range(next_index, self.skipped_range.stop)
+            on_done(next_index > first_index)
+
+        def fail_write(error: StorageError) -> None:
+            logger.error("%s", error)
+            if isinstance(error, CorruptLogError):
+                self._record_corruption(error)
+            on_done(False)
+
+        self._disk.submit("log", write_records, finish_write, fail_write)
 
     def truncate_after(self, index: int) -> None:
         if index == self.last_index:
@@ -162,7 +233,7 @@ class ReplicatedLog:
     def list_pending_releases(self) -> set[bytes]:
         """Return the blobs that the next batch of committed entries releases once it is stable."""
         last_index = min(self.commit_index, self.stable_index + self.limits.batch_entries)
-        entries = (self._entries[index] for index in range(self.stable_index + 1, last_index + 1))
+        entries = filter(None, map(self._entries.get, range(self.stable_index + 1, last_index + 1)))
         return {digest for entry in entries for digest in entry.released_blobs}
 
     def commit_through(self, index: int) -> None:
@@ -173,6 +244,8 @@ class ReplicatedLog:
         """Return a bounded batch from `first_index` on, or None while it is being read or repaired."""
         if first_index in self._entries:
             return self._take_batch(self._entries[index] for index in range(first_index, last_index + 1))
+        if first_index in self.skipped_range:
+            return None
         if first_index in self._read_results:
             if (entries := self._read_results[first_index]) is None:
                 return None
@@ -193,7 +266,7 @@ class ReplicatedLog:
                 entry
                 for entry in entries
                 if first_index <= entry.index <= self.stable_index
-                and self.has_position(_get_entry_position(entry))
+                and self.has_position(get_entry_position(entry))
             ]
             if entries and entries[0].index == first_index:
                 logger.warning("repairing log record %d with another replica's copy", first_index)
@@ -225,22 +298,31 @@ class ReplicatedLog:
             self._cached_bytes -= len(entries.pop(oldest_index).payload)
 
     def write_checkpoint(self) -> None:
-        index = self.stable_index
-        if self._is_checkpoint_pending or index == self.checkpoint_index:
+        index, skipped_range = self.stable_index, self.skipped_range
+        is_current = index == self.checkpoint_index and skipped_range == self._checkpoint_range
+        if self._is_checkpoint_pending or is_current:
             return
 
         def finish_checkpoint(_: None) -> None:
-            self._is_checkpoint_pending, self.checkpoint_index = False, index
+            self._is_checkpoint_pending = False
+            self.checkpoint_index, self._checkpoint_range = index, skipped_range
 
-        term_starts = [start for start in self._term_starts if start[0] <= index]
-        checkpoint = LogSummary(index, term_starts, dict(self.blobs.reference_counts))
-        checkpoint.term_nonces = {term: self._term_nonces.get(term, 0) for _, term in term_starts}
-        if (replicas := self.get_replicas(index)).version:
-            checkpoint.replicas = replicas
+        checkpoint = self.build_summary()
+        if skipped_range:
+            checkpoint.skipped_range = skipped_range.start, skipped_range.stop
         self._is_checkpoint_pending = True
         self._disk.submit(
             "checkpoint", partial(store_metadata, self._file_system, checkpoint), finish_checkpoint
         )
+
+    def build_summary(self) -> LogSummary:
+        """Cover the stable entries."""
+        term_starts = [start for start in self._term_starts if start[0] <= self.stable_index]
+        summary = LogSummary(self.stable_index, term_starts, dict(self.blobs.reference_counts))
+        summary.term_nonces = {term: self._term_nonces.get(term, 0) for _, term in term_starts}
+        if (replicas := self.get_replicas(self.stable_index)).version:
+            summary.replicas = replicas
+        return summary
 
     def scrub_batch(self) -> None:
         """Verify the next batch of records on disk, cyclically, to repair corruption while copies exist."""
@@ -253,7 +335,8 @@ class ReplicatedLog:
 
     def verify_batch(self, first_index: int, on_valid: Callback = lambda _: None) -> None:
         """Read a batch from disk, and record the corruption if its first record is unreadable."""
-        if self.corruption is None and 1 <= first_index <= self.stable_index:
+        is_written = 1 <= first_index <= self.stable_index and first_index not in self.skipped_range
+        if self.corruption is None and is_written:
             job = partial(self._read_batch, first_index, self.stable_index)
             self._disk.submit("read", job, on_valid, self._record_corruption)
 
@@ -339,10 +422,12 @@ class ReplicatedLog:
     def _record_corruption(self, error: StorageError) -> None:
         if not isinstance(error, CorruptLogError):
             raise error
+        if error.index in self.skipped_range:
+            return
         if str(error) != str(self.corruption):
             logger.error("%s; it will be fetched from the other replicas", error)
         self.corruption = error
 
 
-def _get_entry_position(entry: Entry) -> LogPosition:
+def get_entry_position(entry: Entry) -> LogPosition:
     return entry.term, entry.index, entry.term_nonce

@@ -197,6 +197,15 @@ def locate_corruption(file_system: FileSystem, index: int) -> CorruptLogError:
     return CorruptLogError(last_index + 1, get_segment_path(segment), content.read_error)
 
 
+def find_invalid_record(file_system: FileSystem, first_index: int, last_index: int) -> int:
+    """Return the first index in that range without an intact record, or else `last_index` + 1."""
+    index = first_index
+    with suppress(CorruptLogError, OSError):
+        for _ in scan_log(file_system, first_index, last_index):
+            index += 1
+    return index
+
+
 def read_entries(directory: Path, first_index: int = 1, last_index: int | None = None) -> Iterator[Entry]:
     """Yield the entries of the replica in `directory`, which may be running.
 
@@ -260,6 +269,12 @@ class LogWriter:
         self._write_records(self._segment, self._offset, data)
         self._offset += len(data)
         self._next_index = entries[-1].index + 1
+
+    def skip_records(self, first_index: int, next_index: int) -> None:
+        """End the log before `first_index`, and begin a segment at `next_index`. `repair` fills the gap."""
+        self.truncate(first_index)
+        self._next_index = None
+        self._write_records(next_index, 0, b"")
 
     def repair(self, entries: Sequence[Entry], commit_index: int) -> int:
         """Write the consecutive `entries` up to the next intact record or segment. Return the index there.

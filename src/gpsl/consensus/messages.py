@@ -9,6 +9,7 @@ from typing import Literal, NamedTuple
 import msgspec
 
 from gpsl.consensus.interface import Entry, TermId
+from gpsl.consensus.metadata import Incarnation, LogSummary
 from gpsl.consensus.replica_set import ReplicaSet
 from gpsl.transport.framing import Message
 
@@ -18,9 +19,6 @@ LogPosition = tuple[int, int, int]
 Tuple order is Raft's "more up-to-date" relation.
 """
 INITIAL_POSITION = 0, 0, 0
-
-Incarnation = tuple[int, int]
-"""A number that increases with each recovery of a replica, and that recovery's nonce."""
 
 
 class FencedMessage(Message, kw_only=True):
@@ -62,6 +60,8 @@ class Heartbeat(TermMessage):
     """Of the latest `ConfirmLeadership`. Replies echo it."""
     defers_campaign: bool = False
     """Another ready follower has a higher `ReportHealth.election_priority`."""
+    has_other_holders: bool = False
+    """A quorum without the receiver has the complete log through `rejoin`. See `recovery.backfill`."""
 
 
 class Resignation(TermMessage):
@@ -77,6 +77,8 @@ class Append(TermMessage):
     previous_position: LogPosition
     entries: list[Entry]
     commit_index: int
+    summary: LogSummary | None = None
+    """In place of `entries`: the committed log up to a far later index. See `recovery.backfill`."""
 
 
 class AppendReply(TermMessage):
@@ -85,7 +87,7 @@ class AppendReply(TermMessage):
     stream_id: int
     durable_index: int
     recovery_nonce: int | None
-    has_all_blobs: bool
+    is_log_complete: bool
     is_disk_writable: bool
     is_application_ready: bool
     read_id: int
@@ -134,7 +136,7 @@ class RecoveryReply(TermMessage):
 
 
 class LogRequest(TermMessage):
-    """Asks any replica for its entries after `previous_index`, for recovery."""
+    """Asks any replica for its entries after `previous_index`, for recovery or a backfill."""
 
     previous_index: int
 

@@ -5,14 +5,16 @@ from typing import ClassVar, TypeVar
 
 import msgspec
 
-from gpsl.consensus.messages import Incarnation
 from gpsl.consensus.replica_set import ReplicaSet
 from gpsl.storage.files import FileSystem, StorageError, read_if_present, replace_file
 from gpsl.storage.records import encode_record, iterate_records
 
-METADATA_VERSION = 4
+METADATA_VERSION = 5
 """The metadata files' format version. Each version stops older readers: 2 those without packs, 3 those that
-ignore the log's replica sets, and 4 those that ignore term nonces."""
+ignore the log's replica sets, 4 those that ignore term nonces, and 5 those without skipped entries."""
+
+Incarnation = tuple[int, int]
+"""A number that increases with each recovery of a replica, and that recovery's nonce."""
 
 logger = logging.getLogger(__name__)
 
@@ -45,6 +47,8 @@ class LogSummary(msgspec.Struct):
     """The last set in those entries."""
     term_nonces: dict[int, int] = {}
     """By term. An absent one is 0."""
+    skipped_range: tuple[int, int] = (0, 0)
+    """The start and the stop of the indices whose records may be absent. See `recovery.backfill`."""
 
 
 class IncarnationVector(msgspec.Struct, frozen=True):

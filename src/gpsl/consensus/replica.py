@@ -50,6 +50,7 @@ from gpsl.consensus.messages import (
 )
 from gpsl.consensus.metadata import store_metadata
 from gpsl.consensus.raft.node import Raft
+from gpsl.consensus.recovery.backfill import BACKFILL_PROBLEM, Backfill
 from gpsl.consensus.recovery.content_check import ContentCheck
 from gpsl.consensus.recovery.fence import Fence
 from gpsl.consensus.recovery.poll import DIVERGENCE_PROBLEM
@@ -93,6 +94,7 @@ class Replica:
         self._receiver = BlobReceiver(network, self.log, self.clock)
         self._repair_server = RepairServer(file_system, disk, network, limits)
         self._content_check = ContentCheck(self.log, state.payload_checksums, file_system, disk)
+        self._backfill = Backfill(self.log, self._outboxes.keys(), network, self.clock)
         recorded_index = max(state.checkpoint_index, state.marker_index)
         self._commit_recorder = CommitRecorder(replica_id, recorded_index, file_system, disk)
         store_vote = partial(store_metadata, file_system)
@@ -114,7 +116,7 @@ class Replica:
         self._partial_blob_timer = PeriodicTimer(self.clock, PARTIAL_BLOB_TIMEOUT)
         self._complete_log_time = self._writable_time = 0.0
         self._log_requests: dict[int, int] = {}
-        self._is_repair_requested = False
+        self._is_repair_requested = self._has_skipped_entries = False
         self._delivered_index: int | None = None
         self._applied_position: LogPosition | None = None
         """The applied position from `Subscribe`, until the log contains it."""
@@ -132,6 +134,9 @@ class Replica:
     def tick(self, elapsed_timeouts: float) -> None:
         """Advance time by a fraction of the election timeout, at least once per heartbeat interval."""
         self.clock.add_elapsed_time(elapsed_timeouts)
+        if bool(self.log.skipped_range) != self._has_skipped_entries:
+            self._has_skipped_entries = bool(self.log.skipped_range)
+            self._update_health()
         self.raft.tick()
         self.log.blobs.write_packs()  # No log write follows a requested blob.
         self._receiver.request_missing_blobs(self.raft.leader_id)
@@ -188,8 +193,10 @@ class Replica:
             if self._delivered_index is not None and self._application.can_send_output():
                 self._application.send_output(FromPeer(peer_id, message.payload))
         elif isinstance(message, TermMessage):
+            if isinstance(message, LogReply) and self._backfill.handle_reply(message):
+                return
             self.raft.handle_message(peer_id, message)
-            if isinstance(message, LogRequest) and not self._outboxes[peer_id].items:
+            if isinstance(message, LogRequest) and LogReply not in map(type, self._outboxes[peer_id].items):
                 self._log_requests[peer_id] = message.previous_index
 
     def handle_disconnect(self, peer_id: int) -> None:
@@ -246,6 +253,8 @@ class Replica:
         self._deliver_entries()
         if self.log.corruption is not None and not self._is_repair_requested:
             self._request_repair()  # Maintenance repeats the request.
+        if self.log.skipped_range:
+            self._backfill.process_changes(self.raft.term, self.raft.leader_id)
         if self._log_requests:
             self._serve_log_requests()
         for outbox in self._outboxes.values():
@@ -319,7 +328,8 @@ class Replica:
         return "it is still replaying the log" if self._is_replaying(self._health.applied_index) else ""
 
     def _is_replaying(self, index: int | None) -> bool:
-        return index is not None and index < self.log.commit_index - self.log.limits.max_unapplied_entries
+        min_index = self.log.commit_index - self.log.limits.max_unapplied_entries
+        return bool(self.log.skipped_range) or (index is not None and index < min_index)
 
     def _is_health_current(self) -> bool:
         """A replica that a change adds must have applied that change, and so every entry before it."""
@@ -346,6 +356,8 @@ class Replica:
             return f"blob {next(iter(self.log.blobs.missing)).hex()} is corrupt or missing; {BACKUP_ADVICE}"
         if self.log.blobs.missing:
             return "fetching model states from the other replicas, to catch up or to replace corrupt copies"
+        if self.log.skipped_range:
+            return BACKFILL_PROBLEM
         if self._write_stall.duration >= WRITE_STALL_TIMEOUT:
             return f"the disk has not finished writing entry {self.log.durable_index + 1}; it may hang"
         if replica_id not in replicas.target_ids:

@@ -12,6 +12,8 @@ of `Process`:
 - `read_blob(digest)`, whose error stops the process if the simulation has corrupted its disk.
 """
 
+from collections import Counter
+from contextlib import suppress
 from functools import partial
 from random import Random
 
@@ -30,7 +32,7 @@ from gpsl.consensus.recovery.startup import Startup
 from gpsl.consensus.recovery.stored_state import StoredState, load_stored_state
 from gpsl.consensus.replica import Replica
 from gpsl.consensus.replica_set import ReplicaAddress, ReplicaSet
-from gpsl.storage.blobs import BLOB_DIRECTORY, list_blobs, load_blob, load_uncached_blob
+from gpsl.storage.blobs import BLOB_DIRECTORY, BlobError, list_blobs, load_blob, load_uncached_blob
 from gpsl.storage.files import StorageError
 from gpsl.storage.packs import erase_packed_blobs, list_packs, read_packed_blob
 from gpsl.storage.records import RECORD_HEADER, iterate_records
@@ -160,6 +162,7 @@ class Process:
             return
         self._cluster.checker.check_conflicts(self)
         self._cluster.max_index = max(self._cluster.max_index, self.replica.log.last_index)
+        self._cluster.max_commit_index = max(self._cluster.max_commit_index, self.replica.log.commit_index)
         if (leader := self.replica.raft.leader) is not None:
             self._cluster.checker.check_election(self, leader.term)
             if self.replica.log.replicas.version > self._cluster.max_version:
@@ -356,6 +359,15 @@ class Node:
         with self.file_system.suspend_read_errors():
             return [entry for entry, _ in scan_intact_records(self.file_system, 1)]
 
+    def list_copies(self, digests):
+        """Return the intact entries, and those of `digests` that the disk has."""
+        copies = self.list_intact_entries()
+        for digest in digests:
+            with suppress(BlobError):
+                load_blob(self.file_system, digest)
+                copies.append(digest)
+        return copies
+
     def is_pack_used(self, number, digests):
         """A damaged pack does not show which blobs have moved out of it."""
         file = self.file_system.directories[BLOB_DIRECTORY][f"pack-{number}"]
@@ -390,7 +402,7 @@ class Cluster:
         self.build_application = build_application
         self.limits = limits
         self.is_tracing = is_tracing
-        self.max_index = self.max_version = 0
+        self.max_index = self.max_commit_index = self.max_version = 0
         self.nodes = []
         self.add_nodes()
         self.network = SimulatedNetwork(self.scheduler, self.random, self.nodes)
@@ -461,6 +473,19 @@ class Cluster:
 
         index = len(self.checker.committed_entries)
         self.wait_until(has_converged)
+
+    def check_copies(self):
+        """Each committed entry and referenced blob is on a majority, which may include damaged replicas."""
+        entries, blobs = self.checker.committed_entries, self.checker.get_referenced_blobs()
+        if self.max_commit_index > len(entries):
+            return  # A commit that no application has seen yet may have released a blob.
+        counts = Counter()
+        for node in self.nodes:
+            with node.file_system.suspend_read_errors():
+                counts.update([*entries, *blobs] if node.is_damaged() else node.list_copies(blobs))
+        for item in [*entries, *blobs]:
+            if 2 * counts[item] <= len(self.nodes):
+                raise SafetyViolation(f"only {counts[item]} replicas hold {item}")
 
     def check_disks(self):
         """After the last proposal, every disk must reach the committed log and only its referenced blobs.

@@ -145,3 +145,11 @@ def forget_replicas_at_restart(monkeypatch):
 
 def confirm_reads_without_a_majority(monkeypatch):
     monkeypatch.setattr(Leader, "take_confirmed_read", lambda self, _: self._reads and self._reads.pop()[0])
+
+
+def assume_other_holders(monkeypatch):
+    monkeypatch.setattr(Leader, "_has_other_holders", lambda *_: True)
+
+
+def recover_without_blobs(monkeypatch):
+    monkeypatch.setattr(Recovery, "is_waiting_for_blobs", lambda self: False)

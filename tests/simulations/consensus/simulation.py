@@ -9,6 +9,7 @@ from tests.simulations.consensus.faults import FaultInjector, HostFaultInjector,
 from tests.simulations.consensus.replica_changes import ReplicaChanger
 
 FAULT_DURATION = 20.0
+COPY_CHECK_COUNT = 80
 
 
 def run_staging_seed(seed, is_tracing=False):
@@ -19,6 +20,18 @@ def run_staging_seed(seed, is_tracing=False):
 def run_change_seed(seed, is_tracing=False):
     """An operator keeps changing the replicas."""
     return run_seed(seed, is_tracing, changes_replicas=True)
+
+
+def run_backfill_seed(seed, is_tracing=False):
+    """A follower that lacks a few entries skips them. The copies of each entry and blob are counted."""
+    options = [
+        {},
+        {"stage_bytes": 40, "workload_type": EarlyBlobWorkload},
+        {"changes_replicas": True},
+        {"injector_type": ReadFaultInjector},
+        {"injector_type": HostFaultInjector},
+    ][seed % 5]
+    return run_seed(seed, is_tracing, min_skipped_entries=2 + seed % 7, **options)
 
 
 def run_read_error_seed(seed, is_tracing=False):
@@ -36,6 +49,7 @@ def run_seed(
     workload_type=SupervisedWorkload,
     changes_replicas=False,
     injector_type=FaultInjector,
+    min_skipped_entries=Limits.min_skipped_entries,
 ):
     """Raise on a violation. Return the `HistoryChecker`."""
     random = Random(f"settings {seed}")
@@ -51,6 +65,7 @@ def run_seed(
         pack_count=random.choice([2, 8, 64]),
         pack_lifetime=random.choice([0, 2, 8]),
         stage_bytes=stage_bytes,
+        min_skipped_entries=min_skipped_entries,
         batch_bytes=min(stage_bytes, Limits.batch_bytes),
         early_blob_lifetime=2,
         unwritten_bytes=10 * stage_bytes,
@@ -66,7 +81,12 @@ def run_seed(
     faults = injector_type(cluster)
     changer = ReplicaChanger(cluster, faults, cluster.request_change) if changes_replicas else None
     cluster.start()
-    cluster.scheduler.run_for(FAULT_DURATION)
+    if min_skipped_entries == Limits.min_skipped_entries or changes_replicas:
+        cluster.scheduler.run_for(FAULT_DURATION)
+    else:
+        for _ in range(COPY_CHECK_COUNT):
+            cluster.scheduler.run_for(FAULT_DURATION / COPY_CHECK_COUNT)
+            cluster.check_copies()
 
     cluster.write_trace("healing")
     faults.clear_faults()

@@ -3,6 +3,7 @@ import pytest
 from tests.simulations.consensus import planted_bugs
 from tests.simulations.consensus.checker import CHANGE_KINDS, SafetyViolation
 from tests.simulations.consensus.simulation import (
+    run_backfill_seed,
     run_change_seed,
     run_host_seed,
     run_read_error_seed,
@@ -24,6 +25,21 @@ def test_random_faults_break_nothing_while_blobs_are_staged():
         assert run_staging_seed(seed).committed_entries
 
 
+def test_random_faults_break_nothing_while_followers_skip_entries(caplog):
+    for seed in range(20):
+        assert run_backfill_seed(seed).committed_entries
+    assert "skipping log entries" in caplog.text
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("plant_bug", [planted_bugs.assume_other_holders, planted_bugs.recover_without_blobs])
+def test_counting_copies_detects_a_planted_bug(plant_bug, monkeypatch):
+    plant_bug(monkeypatch)
+    with pytest.raises(SafetyViolation, match="replicas hold"):
+        for seed in range(2000):
+            run_backfill_seed(seed)
+
+
 def test_read_errors_break_neither_safety_nor_liveness():
     for seed in range(20):
         assert run_read_error_seed(seed).committed_entries
@@ -43,7 +59,7 @@ def test_replaced_hosts_detect_a_missing_fence(monkeypatch):
 
 
 def test_random_faults_break_nothing_while_the_replicas_change():
-    assert {kind for seed in range(12) for kind in run_change_seed(seed).count_changes()} == {*CHANGE_KINDS}
+    assert {kind for seed in range(24) for kind in run_change_seed(seed).count_changes()} == {*CHANGE_KINDS}
 
 
 @pytest.mark.slow

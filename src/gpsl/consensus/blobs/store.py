@@ -209,6 +209,13 @@ class BlobStore:
         for digest in entry.released_blobs:
             self._release_blob(digest, entry.index)
 
+    def replace_references(self, reference_counts: dict[bytes, int], index: int) -> None:
+        """Adopt those of the committed entries through `index`."""
+        previous_counts, self.reference_counts = self.reference_counts, dict(reference_counts)
+        for digest in previous_counts:
+            self._release_blob(digest, index)
+        self.missing.update((blob, None) for blob in reference_counts if blob not in self._durable_sizes)
+
     def remove_entry(self, entry: Entry) -> None:
         """Undo `add_entry`."""
         for digest in entry.added_blobs:

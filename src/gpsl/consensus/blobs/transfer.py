@@ -67,7 +67,10 @@ class Outbox:
     def handle_blob_request(self, request: BlobRequest) -> None:
         if request.digest not in self._log.blobs:
             commit_position = self._log.get_position(self._log.commit_index)
-            is_unreadable = bool(self._log.blobs.describe_read_error(request.digest))
+            blobs = self._log.blobs  # The read of an unneeded blob is never repeated.
+            is_unreadable = blobs.is_needed(request.digest) and bool(
+                blobs.describe_read_error(request.digest)
+            )
             reply = BlobUnavailable(request.digest, commit_position, is_unreadable)
             self._network.send_control(self._peer_id, reply)
         elif not any(

@@ -225,19 +225,28 @@ class Leader:
         log = self._log
         if log.commit_index < log.last_index:
             self._commit_index(log.replicas.find_quorum_value(self._get_counted_index))
-        for progress in self.followers.values():
+        for peer_id, progress in self.followers.items():
+            if progress.is_far_behind() and self._has_other_holders(peer_id, log.stable_index):
+                progress.send_summary()
             progress.send_entries()
+
+    def _has_other_holders(self, peer_id: int, index: int) -> bool:
+        """Return whether a quorum without `peer_id` has the complete log through `index`."""
+        log = self._log
+        match_indices = {peer: self.followers[peer].match_index for peer in self._list_responsive_followers()}
+        match_indices |= {peer_id: 0, self._replica_id: log.stable_index if log.is_complete else 0}
+        holder_ids = [holder_id for holder_id, match_index in match_indices.items() if match_index >= index]
+        is_settled = log.is_replica_set_settled and log.stable_index >= self.first_index
+        return is_settled and log.replicas.is_quorum(holder_ids)
 
     def _write_blob(self, digest: bytes, content: Buffer, entry_index: int | None) -> None:
         self._log.blobs.write_blob(digest, [content], entry_index, is_verified=True)
         self._contents[digest] = content
 
     def _get_counted_index(self, replica_id: int) -> int:
-        return (
-            self._log.durable_index
-            if replica_id == self._replica_id
-            else self.followers[replica_id].counted_index
-        )
+        if replica_id != self._replica_id:
+            return self.followers[replica_id].counted_index
+        return self._log.durable_index if self._log.is_complete or self._log.is_replica_set_settled else 0
 
     def _can_change_replicas(self) -> bool:
         return self.transfer is None and self._log.commit_index >= max(
@@ -253,6 +262,8 @@ class Leader:
                 rejoin = progress.rejoin[0], self._log.get_position(progress.rejoin[1])
             defers_campaign = any(priority > progress.election_priority for priority in priorities)
             heartbeat = Heartbeat(self.term, commit_index, rejoin, read_id, defers_campaign)
+            if rejoin and not progress.match_index:
+                heartbeat.has_other_holders = self._has_other_holders(peer_id, rejoin[1][1])
             self._network.send_control(peer_id, heartbeat)
 
     def _list_receivers(self) -> list[Progress]:

@@ -9,7 +9,7 @@
   lost a blob. It transfers its leadership when its disk is slow or its application has a problem.
 - A follower acknowledges only durable entries, and an uncommitted one only with its blobs. The leader counts
   the acknowledgement only if the follower has recovered (see `recovery`). While the replicas change, it must
-  also hold every referenced blob. Otherwise the quorum that committed a blob still has it.
+  also hold every entry and referenced blob. Otherwise an earlier quorum has them (see `recovery.backfill`).
 - Only the latest process of each replica counts (see `recovery.fence`).
 - Every majority is a quorum of the last set of replicas in the log (see `replica_set`).
 - A vote or an acknowledgement counts only for a replica that has the sender's last committed entry. Within
@@ -406,6 +406,7 @@ class Raft:
         self._log.commit_through(min(heartbeat.commit_index, self._match_index))
         if self.recovery is not None and heartbeat.rejoin is not None and heartbeat.rejoin[0] == self._nonce:
             self.recovery.rejoin_position = self.recovery.rejoin_position or heartbeat.rejoin[1]
+            self.recovery.has_other_holders |= heartbeat.has_other_holders
         self._read_id = max(self._read_id, heartbeat.read_id)
         self._last_reply = None
 
@@ -419,11 +420,15 @@ class Raft:
             self._conflict_time = self._conflict_time or self._clock.now
             return
         lacking_blobs: dict[bytes, None] = {}
-        if log.has_position(append.previous_position):
+        if append.summary and max(previous_index, self._match_index) < log.commit_index:
+            retry_index = log.commit_index  # Only a match there shows that both logs have one history.
+        elif log.has_position(append.previous_position):
             retry_index = log.merge_entries(previous_index, append.entries, append.commit_index)
+            if summary := append.summary:
+                retry_index = log.merge_summary(max(previous_index, self._match_index), summary)
             self._match_index = max(self._match_index, retry_index)
             self._stream_id = max(self._stream_id, append.stream_id)
-            if retry_index == previous_index + len(append.entries):
+            if retry_index == (summary.index if summary else previous_index + len(append.entries)):
                 return
             for entry in append.entries[retry_index - previous_index :]:
                 lacking_blobs.update((blob, None) for blob in entry.added_blobs if blob not in log.blobs)
@@ -441,7 +446,7 @@ class Raft:
             self._stream_id,
             self._log.find_complete_index(durable_index),
             None if self.recovery is None else self._nonce,
-            not self._log.blobs.missing,
+            self._log.is_complete,
             self._disk.is_writable(),
             self.is_application_ready,
             self._read_id,
@@ -489,7 +494,9 @@ class Raft:
         self._network.send_control(peer_id, reply)
 
     def _advance_recovery(self, recovery: Recovery) -> None:
-        is_complete = recovery.is_log_recovered() and not self._log.blobs.missing and not self.has_diverged
+        is_complete = (
+            recovery.is_log_recovered() and not recovery.is_waiting_for_blobs() and not self.has_diverged
+        )
         is_fenced = self._network.is_durable(self.replica_id) and recovery.is_incarnation_replicated()
         if is_complete and is_fenced and self._is_vote_durable():
             logger.info(

@@ -47,7 +47,7 @@ class Progress:
         self.match_index = 0
         """The follower has recovered, and has the entries through this one and all referenced blobs."""
         self.counted_index = 0
-        """Like `match_index`, but it may lack blobs of entries that another quorum has committed."""
+        """Like `match_index`, but it may lack entries and blobs that another quorum holds."""
         self.pushed_index = log.last_index
         """The blobs of the entries through this one are sent only on request."""
         self._early_blobs: set[bytes] = set()
@@ -88,10 +88,10 @@ class Progress:
             return
         self._is_probing = False
         if reply.recovery_nonce is None:
-            if reply.has_all_blobs:
+            if reply.is_log_complete:
                 self.match_index = max(self.match_index, reply.durable_index)
-            # A quorum of each new set must hold all blobs before a quorum of the old one is unnecessary.
-            if reply.has_all_blobs or self._is_replica_set_settled():
+            # A quorum of each new set must hold everything before a quorum of the old one is unnecessary.
+            if reply.is_log_complete or self._log.is_replica_set_settled:
                 self.counted_index = max(self.counted_index, reply.durable_index)
         while self._in_flight and self._in_flight[0][0] <= reply.durable_index:
             self._in_flight_bytes -= self._in_flight.popleft()[1]
@@ -107,6 +107,18 @@ class Progress:
         if not self._is_probing and self.is_disk_writable and self._sent_index == self._log.last_index:
             self._early_blobs.add(digest)
             self.outbox.push_blob(digest, None, self._contents[digest])
+
+    def is_far_behind(self) -> bool:
+        """Entries without a term nonce are never skipped, since their positions do not identify them."""
+        log = self._log
+        if log.stable_index - self._sent_index < log.limits.min_skipped_entries or self._is_probing:
+            return False
+        return self.is_disk_writable and bool(log.get_position(self._sent_index + 1)[2])
+
+    def send_summary(self) -> None:
+        summary = self._log.build_summary()
+        self._queue_append([]).summary = summary
+        self._sent_index, self.pushed_index = summary.index, max(self.pushed_index, summary.index)
 
     def send_entries(self) -> None:
         log = self._log
@@ -143,10 +155,6 @@ class Progress:
         )
         return byte_count * max(self.busy_time, MIN_MEASURED_TIME) / max(self._busy_bytes, 1)
 
-    def _is_replica_set_settled(self) -> bool:
-        log = self._log
-        return log.replicas.phase == "stable" and log.replicas_index <= log.commit_index
-
     def _push_blobs(self, entries: list[Entry]) -> tuple[list[Entry], int]:
         """Queue the new blobs of a prefix of `entries`. Return that prefix, and its size without large blobs.
 
@@ -170,12 +178,12 @@ class Progress:
                         byte_count += size
         return entries, byte_count
 
-    def _queue_append(self, entries: list[Entry]) -> None:
+    def _queue_append(self, entries: list[Entry]) -> Append:
         position = self._log.get_position(self._sent_index)
-        self.outbox.items.append(
-            Append(self._term, self.stream_id, position, entries, self._log.commit_index)
-        )
+        append = Append(self._term, self.stream_id, position, entries, self._log.commit_index)
+        self.outbox.items.append(append)
         self._sent_index += len(entries)
+        return append
 
 
 def throttle_slower_followers(

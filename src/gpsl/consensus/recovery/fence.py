@@ -17,8 +17,8 @@ from msgspec.structs import replace
 
 from gpsl.consensus.disk_queue import DiskQueue
 from gpsl.consensus.environment import Network
-from gpsl.consensus.messages import FencedMessage, Incarnation, IncarnationNotice, PeerMessage
-from gpsl.consensus.metadata import IncarnationVector, store_metadata
+from gpsl.consensus.messages import FencedMessage, IncarnationNotice, PeerMessage
+from gpsl.consensus.metadata import Incarnation, IncarnationVector, store_metadata
 from gpsl.consensus.replica_set import ReplicaSet
 from gpsl.storage.files import FileSystem
 

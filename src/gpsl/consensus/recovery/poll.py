@@ -9,9 +9,10 @@ toward a commit:
 2. The durable log includes a rejoin entry: one that a leader created after it saw the nonce, and committed
    without this replica.
 
-In both cases every referenced blob, and the highest term seen, marked as voted, must be durable too, and
-a quorum must have stored the new incarnation (see `fence`). The rule is safe while at most a minority of the
-replicas has lost data and not yet recovered.
+In both cases the highest term seen, marked as voted, must be durable too, and a quorum must have stored the
+new incarnation (see `fence`). So must every old entry and referenced blob, unless a quorum of the others
+holds them (see `backfill`). The rule is safe while at most a minority of the replicas has lost data and not
+yet recovered.
 
 An override, a restore of all replicas or another cluster's directory gives logs of different histories. Two
 replicas conflict if each lacks the other's last stable entry, which is impossible within one history. Polling
@@ -58,6 +59,8 @@ class Recovery:
         """`peer_ids` is a view of all known replicas. Any of them can supply entries."""
         self.nonce = nonce
         self.rejoin_position: LogPosition | None = None
+        self.has_other_holders = False
+        """See `Heartbeat`."""
         self.is_excluded = False
         """Set for good once a quorum conflicts with this replica, so that no empty replica copies its log."""
         self.is_overridden = False
@@ -83,7 +86,7 @@ class Recovery:
 
     def is_log_recovered(self) -> bool:
         log = self._log
-        if (rejoin := self.rejoin_position) and log.stable_index >= rejoin[1] and log.has_position(rejoin):
+        if self._has_rejoin_entry():
             return True
         self._update_polled_ids()
         if self._target is None or self.has_diverged() or self._has_unconfirmed_log():
@@ -95,6 +98,9 @@ class Recovery:
         position, stable_position = self._target
         has_stable_entry = log.durable_index >= stable_position[1] and log.has_position(stable_position)
         return has_stable_entry and log.get_position(log.durable_index) >= position
+
+    def is_waiting_for_blobs(self) -> bool:
+        return bool(self._log.blobs.missing) and not (self.has_other_holders and self._has_rejoin_entry())
 
     def is_incarnation_replicated(self) -> bool:
         """A quorum suffices, so that one peer's full disk does not block the recovery."""
@@ -173,6 +179,10 @@ class Recovery:
     def get_required_ids(self) -> set[int]:
         """Return the peers that must answer: all, or after an override the reachable ones."""
         return self._polled_ids.difference(self._get_unreachable_ids() if self.is_overridden else ())
+
+    def _has_rejoin_entry(self) -> bool:
+        rejoin = self.rejoin_position
+        return rejoin is not None and self._log.stable_index >= rejoin[1] and self._log.has_position(rejoin)
 
     def _has_unconfirmed_log(self) -> bool:
         """A damaged log may be another cluster's, and its only voter compares it with no other."""
