@@ -165,3 +165,25 @@ def test_finiteness_of_large_tensors(value, memory_format):
     tensor = torch.zeros(3, 2, MIN_PARALLEL_ELEMENTS, 4).to(memory_format=memory_format)[1:]
     tensor[-1, -1, -2:, -1] = value
     assert are_finite([None, torch.ones(3), torch.nn.Parameter(tensor)]) == (value == 3e38)
+
+
+@pytest.mark.skipif(not torch.cuda.is_available(), reason="it needs a GPU")
+def test_download_from_a_gpu_has_the_values_before_the_next_steps(monkeypatch):
+    monkeypatch.undo()
+    tensors = [torch.randn(size, device="cuda") for size in (0, 3, 5000, 2**24, 2**25 + 1)]
+    tensors += [tensors[2].bfloat16(), tensors[2] > 0, tensors[2].view(50, 100).t(), torch.tensor(1.0)]
+    replica, expected = Replica(), [encode_tree({"server": tensors})]
+    snapshots = [replica.take_snapshot({"server": tensors})]
+    for step in range(3):
+        torch._foreach_add_([tensors[1], tensors[4], tensors[-1]], 1)
+        expected.append(encode_tree({"server": tensors}))
+        snapshots.append(replica.take_snapshot({"server": tensors}))
+        tensors[4].fill_(step)
+    for snapshot, content in zip(snapshots, expected, strict=True):
+        replica.commit_snapshot(snapshot)
+        assert encode_tree(decode_state(replica.state)) == content
+    assert are_finite(tensors)
+    for tensor in tensors[1:6]:
+        tensor[-1] = torch.nan
+        assert not are_finite(tensors)
+        tensor[-1] = 0

@@ -109,7 +109,8 @@ class PartStore:
 
     def preload_state(self, digest: bytes) -> Iterator[None]:
         """Keep only the parts of that state, and read the missing ones on one core. Yield before each."""
-        with contextlib.suppress(BlobError):  # A follower may apply an entry before its blobs have arrived.
+        # A follower may apply an entry before its blobs have arrived. Only a load must report an error.
+        with contextlib.suppress(BlobError, OSError, MemoryError):
             parts, buffers = self._find_parts(list_locations(self._read_blob(digest)))
             self.forget_states()
             self._preloaded_parts = parts
