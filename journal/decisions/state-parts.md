@@ -50,6 +50,7 @@ Each change by itself, with 1 GB:
 
 - `Tensor.sum` in the pool's threads took 148 ms, longer than on one thread. The likely cause is that each calling thread starts an OpenMP team of its own.
 - The first design dropped an absent tree's slices only when that tree was small. The paired client weights are absent from some states, so a later state would have named a released part. Whether a part has content now follows from the previous finished state alone.
+- A standby held four generations of parts instead of two. `find_blob` kept its caught errors in a list, and their tracebacks kept every caller's variables until the next garbage collection.
 - One message for each descriptor fills the socket at about 270, before the frame that makes the receiver read them is sent. A frame's descriptors now travel together.
 - The memory after the Task's check was not only freed heap. The models are garbage cycles, and `gc.freeze` had made the first one permanent.
 - The finiteness check and the copy read the state twice. One pass would save about a quarter of the pause, but it would put the Task's rules into the codec.

@@ -69,13 +69,18 @@ def load_uncached_blob(file_system: FileSystem, digest: bytes, pack_number: int 
 
 def find_blob(file_system: FileSystem, digest: bytes) -> tuple[int | None, bytes]:
     """Return the pack number of a valid copy, or None for the blob's own file, and the content."""
-    errors = []
-    for pack_number in _iterate_locations(file_system):
-        try:
-            return pack_number, load_blob_from(file_system, digest, pack_number)
-        except BlobError as error:
-            errors.append(error)
-    raise min(errors, key=lambda e: (not isinstance(e, UnreadableBlobError), isinstance(e, MissingBlobError)))
+    errors: list[BlobError] = []
+    try:
+        for pack_number in _iterate_locations(file_system):
+            try:
+                return pack_number, load_blob_from(file_system, digest, pack_number)
+            except BlobError as error:
+                errors.append(error)
+        raise min(
+            errors, key=lambda e: (not isinstance(e, UnreadableBlobError), isinstance(e, MissingBlobError))
+        )
+    finally:
+        errors.clear()  # Their tracebacks would keep the callers' variables in a garbage cycle.
 
 
 def _iterate_locations(file_system: FileSystem) -> Iterator[int | None]:

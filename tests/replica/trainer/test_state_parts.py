@@ -1,5 +1,8 @@
+import functools
+import gc
 import hashlib
 import random
+import weakref
 
 import pytest
 import torch
@@ -9,7 +12,8 @@ from gpsl.replica.messages import trainer_messages as messages
 from gpsl.replica.trainer import state_parts
 from gpsl.replica.trainer.state.finiteness import MIN_PARALLEL_ELEMENTS, are_finite
 from gpsl.replica.trainer.state_parts import PartStore, StoredSnapshot
-from gpsl.storage.blobs import MissingBlobError
+from gpsl.storage.blobs import BLOB_DIRECTORY, MissingBlobError, read_blob, store_packed_blobs
+from gpsl.storage.files import LocalFileSystem
 from gpsl.transport.shared_buffer import StateWithParts
 from tests.replica.trainer.test_trainer import DIGEST, SplitRun
 
@@ -135,6 +139,26 @@ def test_missing_part_ends_a_preload_silently_and_fails_a_load():
     list((standby := PartStore(replica.read_blob)).preload_state(replica.digest))
     with pytest.raises(MissingBlobError):
         standby.load_state(replica.digest)
+
+
+@pytest.mark.parametrize("is_complete", [True, False])
+def test_preload_frees_the_previous_parts_without_a_garbage_collection(tmp_path, is_complete):
+    replica, standby = Replica(), PartStore(functools.partial(read_blob, tmp_path))
+    (tmp_path / BLOB_DIRECTORY).mkdir()
+    gc.disable()
+    try:
+        references = []
+        for pack_number in range(2):
+            replica.commit_trees({"server": torch.randn(5000)})
+            blobs = list(replica.blobs.items())[: None if is_complete else -1]
+            store_packed_blobs(
+                LocalFileSystem(tmp_path), pack_number, {x: [bytes(y)] for x, y in blobs}, None
+            )
+            list(standby.preload_state(replica.digest))
+            references.append([weakref.ref(part) for part in standby._preloaded_parts.values()])
+        assert [{reference() is None for reference in x} for x in references] == [{True}, {False}]
+    finally:
+        gc.enable()
 
 
 def test_training_from_parts_equals_undisturbed_training():

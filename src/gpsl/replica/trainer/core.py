@@ -144,7 +144,8 @@ class Trainer:
 
     def run_next_step(self) -> None:
         try:
-            with apply_wait_policy(self._wait_policy) if torch.get_num_threads() > 1 else nullcontext():
+            is_parallel = self._training_pass is not None and torch.get_num_threads() > 1
+            with apply_wait_policy(self._wait_policy) if is_parallel else nullcontext():
                 next(self._jobs[0])
         except StopIteration:
             self._jobs.popleft()
