@@ -34,11 +34,11 @@ FAULT = '[[faults]]\nat_step = {}\naction = "{}"\ntarget = [{}]\n'
 EVENTS = {
     "none": "",
     "unreadable": "[task]\nunreadable_fraction = 0.0001\n",
-    "outage": "[cluster]\ndeferral_timeout_s = 45\n" + FAULT.format(100, "kill", 30) + "duration_s = 90\n",
+    "outage": FAULT.format(100, "kill", 30) + "duration_s = 90\n",
     "departure": "[cluster]\ndeparture_timeout_s = 12\n" + FAULT.format(100, "kill", 30),
     "return": "[cluster]\ndeparture_timeout_s = 12\n" + FAULT.format(100, "kill", 30) + "duration_s = 30\n",
 }
-EVENT_COMMANDS = ("DropSamples", "DepartClients", "DeferClients", "ReadmitClient")
+EVENT_COMMANDS = ("DropSamples", "DepartClients", "ReadmitClient")
 
 
 def measure_event_gaps(records: list) -> dict[str, float]:

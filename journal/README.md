@@ -17,6 +17,7 @@ figures can be out of date. The [manual](../docs/README.md) describes the presen
 - [Deferring a stalled client's slots, against pipelining](decisions/deferred-slots.md)
 - [Deferring a silent client, against waiting for it](decisions/deferral.md). **Partly superseded** (as the default) by [deferral-bias](decisions/deferral-bias.md).
 - [Deferral biased the batches by default](decisions/deferral-bias.md)
+- [Deferral is removed](decisions/deferral-removed.md)
 - [Finding the slow client, and training hours](decisions/slow-clients.md)
 - [Batches commit in the order in which they were drawn](decisions/batch-order.md)
 

@@ -4,7 +4,7 @@ SAMPLE_LIST_CHANGED = "the dataset differs from the sample list that was committ
 """The client logs it, and the leader shows it as that client's problem."""
 OLD_RUN_HINT = (
     "this gpsl cannot continue that run. Run `gpsl export` and `gpsl run stop`, and start a new run with "
-    "--initial-weights; or finish it with gpsl 0.4.0, on the backup from before the upgrade"
+    "--initial-weights; or finish it with the previous release, on the backup from before the upgrade"
 )
 
 

@@ -118,9 +118,7 @@ class ClusterSettings(Table, frozen=True):
     replicas: Annotated[int, Meta(ge=1, le=9)] = 3
     departure_timeout_s: PositiveFloat = 300.0
     deferral_timeout_s: PositiveFloat | None = None
-    """Trains on without a silent client, which saves hours if many clients have short outages. Off, as from
-    `departure_timeout_s` on, because those batches are biased. Set it only if the time matters more than
-    the class mix of each batch. See journal/decisions/deferral-bias.md."""
+    """Only stored runs have a value, which has no effect. See journal/decisions/deferral-removed.md."""
     max_drop_fraction: Fraction = 0.05
     max_input_ratio: Annotated[float, Meta(ge=1, le=1e30)] = 100.0
     election_timeout_ms: Annotated[int, Meta(ge=50, le=600_000)] = 400
@@ -130,16 +128,6 @@ class ClusterSettings(Table, frozen=True):
     """Whether the schedulers of a changed `total_steps` repeat or discard the changes that the Task's code
     has made to their rates. By default the run pauses if that matters.
     See journal/decisions/ambiguous-rates.md."""
-
-    @property
-    def silence_timeout_s(self) -> float:
-        """How long a step waits for a silent client, until its deferral or its departure."""
-        return min(self.deferral_timeout_s or self.departure_timeout_s, self.departure_timeout_s)
-
-    def remove_former_default(self) -> "ClusterSettings":
-        """Release 0.3.0 stored `deferral_timeout_s = 45` for an operator who had not chosen deferral."""
-        is_default = self.deferral_timeout_s == 45
-        return msgspec.structs.replace(self, deferral_timeout_s=None) if is_default else self
 
 
 class DeclaredRow(msgspec.Struct, frozen=True):
@@ -212,8 +200,7 @@ class RunSettings(Table, frozen=True):
             early_stopping_metric=None,
             ema_decay=0.0,
         )
-        cluster = msgspec.structs.replace(self.cluster, deferral_timeout_s=None)
-        return msgspec.structs.replace(self, training=training, cluster=cluster, is_evaluation=True)
+        return msgspec.structs.replace(self, training=training, is_evaluation=True)
 
     def derive_successor(self) -> "RunSettings":
         """Return the settings of the run that replaces this one if it is abandoned, with another order."""
@@ -336,6 +323,7 @@ def convert_toml(document: dict[str, Any], schema: type[T], overrides: Sequence[
     _remove_overridden_schedule(document.get("training"), parse_overrides(overrides).get("training"))
     for override in overrides:
         _apply_override(document, override)
+    _refuse_deferral(document)
     _add_store_timeout(document)
     if "task" in document:
         document["task"] = _encode_task_value(document["task"])
@@ -343,6 +331,14 @@ def convert_toml(document: dict[str, Any], schema: type[T], overrides: Sequence[
         return msgspec.convert(document, schema)
     except msgspec.ValidationError as error:
         raise ConfigurationError(f"{source}: {_describe_invalid_value(error, schema)}") from error
+
+
+def _refuse_deferral(document: dict[str, Any]) -> None:
+    if isinstance(cluster := document.get("cluster"), dict) and "deferral_timeout_s" in cluster:
+        raise ConfigurationError(
+            "cluster.deferral_timeout_s was removed, because it biased the batches; delete it. To wait less "
+            "for absent clients, lower cluster.departure_timeout_s, or set training.max_prefetch_bytes"
+        )
 
 
 def _add_store_timeout(document: dict[str, Any]) -> None:
@@ -373,9 +369,9 @@ def parse_overrides(overrides: Sequence[str]) -> dict[str, Any]:
 
 def check_cluster_changes(document: dict[str, Any]) -> dict[str, SettingValue]:
     """Return the `[cluster]` table of `document`, if a run in progress can take all its values."""
-    keys = [
-        key for key in ClusterSettings.__struct_fields__ if key not in ("replicas", "election_timeout_ms")
-    ]
+    _refuse_deferral(document)
+    fixed_keys = "replicas", "election_timeout_ms", "deferral_timeout_s"
+    keys = [key for key in ClusterSettings.__struct_fields__ if key not in fixed_keys]
     values = document.get("cluster")
     if len(document) > 1 or not isinstance(values, dict) or values.keys() - keys:
         raise ConfigurationError(f"a run can change only {', '.join(f'cluster.{key}' for key in keys)}")

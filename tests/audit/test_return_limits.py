@@ -1,11 +1,11 @@
-"""The limits of overlapping returns and of repeated deferrals, which the audit checks too."""
+"""The limits of overlapping returns and of repeated returns, which the audit checks too."""
 
 import numpy as np
 import pytest
 
 from gpsl.audit.run import format_audit
 from gpsl.replica.coordinator.membership import readmission
-from gpsl.sampling import deferral
+from gpsl.sampling import returns
 from tests.audit.recorded_run import RecordedRun
 from tests.audit.test_promises import assert_violation
 
@@ -18,59 +18,48 @@ def start_run(window_count=0, seed=0):
     return run.commit_windows(window_count)
 
 
-def may_defer_client(run, client):
-    return deferral.may_defer_client(run.state.epoch.sampler, client, WINDOW_ROWS)
-
-
-def defer_and_readmit_clients(run, clients):
+def depart_and_readmit_clients(run, clients):
     for client in clients:
-        run.defer_client(client)
+        run.depart_client(client)
     return [run.readmit_client(client) for client in clients]
 
 
 def test_second_of_two_returns_is_within_the_limit(tmp_path):
     run = start_run(2)
-    defer_and_readmit_clients(run, [SMALL_CLIENT, LARGE_CLIENT])
+    depart_and_readmit_clients(run, [SMALL_CLIENT, LARGE_CLIENT])
     result = run.commit_windows().audit(tmp_path)
     assert result.passed and result.dropped_samples == 0, format_audit(result)
 
 
 def test_audit_counts_the_slots_of_kept_windows(tmp_path):
     run = start_run(2)
-    run.defer_client(LARGE_CLIENT)
+    run.depart_client(LARGE_CLIENT)
     steps = run.state.list_planned_steps()
     run.change_membership(readmission._plan_return(run.state, LARGE_CLIENT, steps, run.append_block))
     assert_violation(run.commit_windows().audit(tmp_path), "P4", "over 1% of the remaining")
 
 
-def test_client_that_cannot_return_after_kept_windows_is_not_deferred():
-    run = start_run(2)
-    assert may_defer_client(run, LARGE_CLIENT)
-    assert defer_and_readmit_clients(run, [SMALL_CLIENT])[0].planned_steps
-    assert not may_defer_client(run, LARGE_CLIENT)
-
-
 @pytest.mark.parametrize("missed_window_count", [0, 1])
 def test_large_client_returns_into_kept_windows_unless_it_has_missed_a_slot(tmp_path, missed_window_count):
     run = start_run(2)
-    defer_and_readmit_clients(run, [SMALL_CLIENT])
+    depart_and_readmit_clients(run, [SMALL_CLIENT])
     run.depart_client(LARGE_CLIENT)
     run.commit_windows(missed_window_count).readmit_client(LARGE_CLIENT)
     result = run.commit_windows().audit(tmp_path)
     assert result.passed and bool(result.dropped_samples) == missed_window_count, format_audit(result)
 
 
-def test_kept_windows_count_toward_the_total_of_deferrals():
+def test_kept_windows_count_toward_the_total_of_returns():
     run, kept_steps = start_run(), []
     for _ in range(2):
-        kept_steps.append(defer_and_readmit_clients(run, [SMALL_CLIENT])[0].planned_steps)
+        kept_steps.append(depart_and_readmit_clients(run, [SMALL_CLIENT])[0].planned_steps)
         run.commit_windows(12)
     assert kept_steps == [48, 0]  # 768 of 8,000 rows, and 768 of 7,232, would add up to 20.2%.
 
 
 @pytest.mark.parametrize("remove_client", [RecordedRun.defer_client, RecordedRun.depart_client])
 def test_audit_adds_up_the_deferrals_of_a_client(tmp_path, monkeypatch, remove_client):
-    monkeypatch.setattr(deferral, "MAX_TOTAL_FRACTION", 1.0)
+    monkeypatch.setattr(returns, "MAX_TOTAL_FRACTION", 1.0)
     run = start_run()
     for _ in range(2):
         remove_client(run, SMALL_CLIENT)
@@ -80,44 +69,26 @@ def test_audit_adds_up_the_deferrals_of_a_client(tmp_path, monkeypatch, remove_c
 
 
 def run_with_outages(run, clients, probability, generator):
-    """Defer `clients` at random, and readmit each at random or when training would wait for it."""
+    """Depart `clients` at random, and readmit each at random."""
     state = run.state
-    sampler = state.epoch.sampler
     while state.get_remaining_samples() > 2 * WINDOW_ROWS:
         for client in clients:
-            if client in state.deferrals:
+            if client in state.departures:
                 if generator.random() > probability:
                     run.readmit_client(client)
-            elif generator.random() < probability and may_defer_client(run, client):
-                run.defer_client(client)
-        while overdue_clients := [
-            client
-            for client in state.deferrals
-            if not deferral.is_within_deferral_limits(sampler, client, run.select_samples(WINDOW_ROWS).end)
-        ]:
-            run.readmit_client(overdue_clients[0])
-        yield run.commit_windows(1)
-    for client in list(state.deferrals):
-        run.readmit_client(client)
+            elif generator.random() < probability:
+                run.depart_client(client)
+        run.commit_windows(1)
     run.commit_windows()
 
 
 @pytest.mark.parametrize("seed", range(4))
-def test_random_outages_keep_every_limit_and_drop_nothing(tmp_path, seed):
+def test_random_outages_keep_every_limit(tmp_path, seed):
     run = RecordedRun([40, 100, 200, 460, 1200, 6000], 16, pipeline_depth=2 + 3 * seed, seed=seed)
-    list(run_with_outages(run, range(5), 0.1, np.random.default_rng(seed)))
+    run_with_outages(run, range(5), 0.1, np.random.default_rng(seed))
     result = run.audit(tmp_path)
-    assert result.passed and result.dropped_samples == 0, format_audit(result)
-    assert sum(drop.kind == "deferral" for drop in result.drops) > 10
-
-
-def test_clients_that_are_deferred_whenever_possible_gain_a_bounded_share():
-    run = RecordedRun([*[200] * 20, 36_000], 16, pipeline_depth=4)
-    sampler = run.state.epoch.sampler
-    for _ in run_with_outages(run, range(20), 1.0, np.random.default_rng(0)):
-        if (counts := sampler.get_unused_counts()).sum() < 8000:
-            break
-    assert 1.1 < counts[:20].sum() / counts.sum() / 0.1 < 1.35  # The limit of 1.25, with sampling noise.
+    assert result.passed, format_audit(result)
+    assert sum(drop.kind == "return" for drop in result.drops) > 10
 
 
 def count_rows_after(run, client, step):
@@ -151,7 +122,7 @@ def test_client_that_is_back_rejoins_with_a_bounded_share(
 
 
 def test_audit_rejects_a_return_that_raises_a_share_by_more_than_a_quarter(tmp_path, monkeypatch):
-    monkeypatch.setattr(deferral, "MAX_TOTAL_FRACTION", 1.0)
+    monkeypatch.setattr(returns, "MAX_TOTAL_FRACTION", 1.0)
     run = RecordedRun([100, 39_900], 100)
     run.depart_client(0)
     run.commit_windows(50).readmit_client(0)

@@ -6,7 +6,6 @@ from gpsl.client.datasets.sample_list import SampleListChangedError
 from gpsl.errors import SAMPLE_LIST_CHANGED, DataError
 from gpsl.ledger.commands import Allocation
 from gpsl.protocol import client_messages as wire
-from gpsl.protocol import error_codes
 from gpsl.replica.coordinator.membership.departures import Membership, build_departure
 from tests.audit.recorded_run import RecordedRun
 from tests.client.test_protocol import Client
@@ -18,9 +17,7 @@ def test_client_without_its_sample_list_refuses_a_return_without_leaving():
     client.worker.check_allocation.side_effect = SampleListChangedError(SAMPLE_LIST_CHANGED)
     client.receive_message(wire.ReturnOffer(Allocation(0, 5, bytes(32))))
     list(client.jobs.pop())
-    assert client.sent_messages[1:] == [
-        wire.Problem(SAMPLE_LIST_CHANGED, is_outage=True, code=error_codes.SAMPLE_LIST_CHANGED)
-    ]
+    assert client.sent_messages[1:] == [wire.Problem(SAMPLE_LIST_CHANGED, is_outage=True)]
 
 
 @pytest.mark.parametrize("requires_validation", [False, True])

@@ -10,6 +10,7 @@ substitutes an unreadable sample. Without `continued/`, the current schedule dec
 
 import itertools
 import json
+import re
 import shutil
 from collections import OrderedDict
 from pathlib import Path
@@ -18,10 +19,13 @@ import pytest
 import safetensors.torch
 import torch
 
+from gpsl.audit.ledger_file import write_ledger
 from gpsl.audit.run import audit_run
 from gpsl.client.datasets.sample_list import read_sample_ids
+from gpsl.consensus.log_segments import read_entries
 from gpsl.deployment.bundle import read_bundle_file
 from gpsl.deployment.provision import reissue_cluster
+from gpsl.errors import OLD_RUN_HINT
 from gpsl.ledger.commands import DiscardSealedWindows, DropSamples, RecordBuild, StartRun
 from gpsl.ledger.replica_files import ReplicaFiles
 from tests.end_to_end.command import Simulation
@@ -52,12 +56,19 @@ def parametrize_releases(paths):
     return pytest.mark.parametrize("release", cases)
 
 
+def copy_unfinished_run(release, simulation, directory):
+    """Copy `release`, and take the changelog's upgrade steps."""
+    shutil.copytree(release, directory, dirs_exist_ok=True)
+    workload_path = directory / "workload.toml"
+    workload_path.write_text(re.sub(r"deferral_timeout_s = .*", "", workload_path.read_text()))
+    template = read_bundle_file(release)  # The keys are not kept, since they would expire.
+    reissue_cluster(simulation.output_directory / "bundles", template, template.clients, template.clients)
+
+
 def continue_run(release, directory):
     """Finish a copy of `release`, check that its commits stay, and return the summary and the `RunResult`."""
     simulation = Simulation(directory)
-    shutil.copytree(release, directory, dirs_exist_ok=True)
-    template = read_bundle_file(release)  # The keys are not kept, since they would expire.
-    reissue_cluster(simulation.output_directory / "bundles", template, template.clients, template.clients)
+    copy_unfinished_run(release, simulation, directory)
     summary, result = simulation.run_to_end(CONTINUATION_TIMEOUT_S)
     (chain_path,) = release.glob("output/replicas/0/chains/*")
     assert (directory / chain_path.relative_to(release)).read_bytes().startswith(chain_path.read_bytes())
@@ -165,8 +176,14 @@ def test_run_that_was_killed_during_its_trial_finishes(release, tmp_path):
 
 
 @pytest.mark.slow
-def test_run_that_was_killed_during_a_deferral_loses_no_sample_of_that_client(tmp_path):
-    summary, result = continue_run(DIRECTORY / "72dc0bd-deferred-unfinished", tmp_path)
-    events = [event["event"] for event in summary["membership_events"] if event["client"] == "2"]
-    assert events == ["deferral", "return"]
-    assert result.list_indices(0, 2) == list(range(100))
+def test_run_that_was_killed_during_a_deferral_names_the_way_on_and_keeps_its_data(tmp_path):
+    copy_unfinished_run(
+        DIRECTORY / "72dc0bd-deferred-unfinished", simulation := Simulation(tmp_path), tmp_path
+    )
+    with simulation.start() as process:
+        assert OLD_RUN_HINT in simulation.wait_for_exit(process, 1)
+    output = simulation.output_directory
+    files = ReplicaFiles(output / "replicas" / "0")
+    write_ledger(output / "ledger", list(read_entries(files.consensus_directory, 1)))
+    result = audit_run(output / "ledger", output / "records")
+    assert result.passed and list(result.deferred_steps) == ["2"]

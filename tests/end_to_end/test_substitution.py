@@ -1,4 +1,4 @@
-"""Substitutes and deferrals with real processes."""
+"""Substitutes and returns with real processes."""
 
 import json
 
@@ -44,20 +44,19 @@ def test_failovers_change_no_bit_of_a_run_with_substitutes(cluster, tmp_path):
 
 
 @pytest.mark.slow
-def test_deferred_client_is_reported_and_loses_no_sample(cluster, tmp_path):
-    """The limit of the deferral is 5% of 500 steps."""
+def test_client_that_returns_soon_loses_no_sample(cluster, tmp_path):
     sample_counts = [1500, 1000, 600, 400, 200, 300]
-    settings = {"departure_timeout_s": 24, "deferral_timeout_s": 5, "max_drop_fraction": 0.1}
+    settings = {"departure_timeout_s": 5, "max_drop_fraction": 0.1}
     cluster.start_run({"sample_counts": sample_counts}, pause_step=2, cluster=settings, pipeline_depth=4)
-    cluster.resume_run()
+    cluster.call_leader(api.PauseRun(10), api.Done)
     cluster.run(cluster.operator.wait_for_step(10))
     with cluster.freeze_clients([5]):
-        cluster.wait_until(lambda s: s.run.committed_steps == s.run.deferrals.get("5", -99) + 24)
-        status = cluster.wait_until(lambda s: [awaited.client for awaited in s.leader.awaited] == ["5"])
-        assert status.run.dropped_samples == 0
-        assert cluster.call_leader(api.ListClients(), api.ClientList).clients[5].state == "deferred"
+        cluster.call_leader(api.PauseRun(34), api.Done)
+        cluster.run(cluster.operator.wait_for_step(34))
+    cluster.wait_until(lambda status: status.leader.connected_clients == CLIENT_COUNT)
+    cluster.resume_run()
     result = cluster.finish_run()
-    assert [drop.kind for drop in result.audit.drops] == ["deferral", "return"]
+    assert [drop.kind for drop in result.audit.drops] == ["departure", "return"]
     assert_complete(result, 0, range(CLIENT_COUNT), sample_counts)
     steps = {row[2]: step for step, rows in enumerate(result.steps, 1) for row in rows if row[:2] == (0, 5)}
     for index in sorted(steps, key=steps.get)[:100]:

@@ -107,13 +107,10 @@ def test_stalls_are_those_of_the_simulation():
 @pytest.mark.parametrize(
     ("cluster", "window_count", "expected_s"),
     [
-        ({"deferral_timeout_s": 45}, 4, 45),
-        ({"deferral_timeout_s": 45}, 6, 320),
         ({}, 4, 320),
-        ({"deferral_timeout_s": 1000}, 4, 320),
         ({"max_drop_fraction": 0.01}, 4, None),
     ],
-    ids=["deferral", "beyond_5_percent", "default", "no_deferral", "drop_guard"],
+    ids=["default", "drop_guard"],
 )
 def test_outage_costs_the_timeout_that_applies_to_it(cluster, window_count, expected_s):
     """A departure takes `departure_timeout_s` and two heartbeat intervals."""
@@ -176,7 +173,7 @@ def test_server_state_is_copied_and_written_during_the_backward_phase(trains_cli
     assert (actual.train_s, actual.busy_s["the replicas' disks"]) == pytest.approx((5 * expected_s, 5 * 4))
 
 
-def test_deferral_during_the_backward_phase_repeats_that_phase(monkeypatch):
+def test_departure_during_the_backward_phase_repeats_that_phase(monkeypatch):
     def build_links(*arguments):
         links = build_link_profiles(*arguments)
         links[1] = mock.Mock(one_way_delay_s=0, bytes_per_s=None, downlink_bytes_per_s=None)
@@ -185,10 +182,9 @@ def test_deferral_during_the_backward_phase_repeats_that_phase(monkeypatch):
         return links
 
     monkeypatch.setattr("gpsl.planning.client_timing.build_link_profiles", build_links)
+    monkeypatch.setattr("gpsl.planning.blocked_periods.BlockedPeriods.find_removal_time", lambda *_: 47.0)
     costs = Costs(step_s=0.02, weight_gradient_bytes=7)
-    workload = msgspec.structs.replace(
-        build_workload([98_000, 2000]), cluster=ClusterSettings(deferral_timeout_s=45)
-    )
+    workload = build_workload([98_000, 2000])
     timing = estimate_timing(workload, [WindowPlan(100, 0)] * 2, costs)
     assert timing.train_s == pytest.approx(2 + 45 + 2 + 2)
     assert timing.upload_bytes[0] == 3 * 7

@@ -11,7 +11,7 @@ import pytest
 from scipy import stats
 
 from gpsl.replica.coordinator.membership import readmission
-from gpsl.sampling import EpochSampler, deferral, returns, substitution
+from gpsl.sampling import EpochSampler, returns, substitution
 from gpsl.sampling import sampler as rules
 from gpsl.sampling.draws import SLOT_DTYPE
 from gpsl.settings import RunSettings, TrainingSettings
@@ -157,7 +157,7 @@ def test_every_order_is_equally_likely_if_the_client_of_a_substitute_leaves_and_
 
 
 def enumerate_two_returns(monkeypatch, max_return_fraction, planned_step_counts, hole_rows=1):
-    """The leader decides what the returns of the deferred clients 0 and 1 keep of windows of one row."""
+    """The leader decides what the returns of the departed clients 0 and 1 keep of windows of one row."""
 
     def run_epoch(epoch):
         def draw_offsets(sequence_length, slot_count, *_):
@@ -167,10 +167,10 @@ def enumerate_two_returns(monkeypatch, max_return_fraction, planned_step_counts,
 
         monkeypatch.setattr(readmission, "draw_return_offsets", draw_offsets)
         settings = RunSettings(TrainingSettings(batch_size=1))
-        run = SimpleNamespace(epoch=epoch, settings=settings, step_count=0, deferrals=epoch.sampler.deferrals)
+        run = SimpleNamespace(epoch=epoch, settings=settings, step_count=0)
         run.get_remaining_samples = lambda: epoch.sampler.get_remaining_counts().sum()
         for client in range(2):
-            epoch.sampler.remove_client(client, hole_rows, is_deferred=True)
+            epoch.sampler.remove_client(client, hole_rows)
         for client, step_count in enumerate(planned_step_counts):
             run.list_planned_steps = list(range(step_count + 1)).copy
             run.planned_windows = [SimpleNamespace(trains_client=True)] * step_count
@@ -183,7 +183,7 @@ def enumerate_two_returns(monkeypatch, max_return_fraction, planned_step_counts,
         epoch.commit_rest(1, 2)
 
     monkeypatch.setattr(rules, "MAX_RETURN_FRACTION", max_return_fraction)
-    monkeypatch.setattr(deferral, "MAX_TOTAL_FRACTION", 1.0)
+    monkeypatch.setattr(returns, "MAX_TOTAL_FRACTION", math.inf)
     return apply_sample_orders(enumerate_epochs(monkeypatch, [1, 2, 2], run_epoch), [1, 2, 2])
 
 

@@ -316,8 +316,6 @@ def _format_drops(run: "RunStatus") -> Iterator[str]:
         for departure in run.departures
     ]
     yield from _format_items("Departed clients", departures)
-    deferrals = [f"{name}: after step {step:,}, no sample dropped" for name, step in run.deferrals.items()]
-    yield from _format_items("Deferred clients", deferrals)
     unreadable = [f"{name}: {count:,}" for name, count in run.unreadable_samples.items()]
     yield from _format_items("Clients with unreadable samples in this epoch", unreadable)
 

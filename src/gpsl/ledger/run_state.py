@@ -13,10 +13,9 @@ from gpsl.ledger.early_stopping import EarlyStopping
 from gpsl.ledger.epoch import Epoch
 from gpsl.ledger.epoch_loss import EpochLoss
 from gpsl.ledger.layout import Layout
-from gpsl.sampling.deferral import is_within_deferral_limits
 from gpsl.sampling.draws import SLOT_DTYPE
 from gpsl.sampling.permutation import INDEX_DTYPE
-from gpsl.sampling.sampler import Cursor, EpochCounts, Selection, rank_occurrences
+from gpsl.sampling.sampler import EpochCounts, Selection, rank_occurrences
 from gpsl.schedule.windows import PlannedWindow
 from gpsl.settings import RateChange, RunSettings, WindowSchedule
 
@@ -65,7 +64,7 @@ class RunState(msgspec.Struct):
     departures: dict[int, commands.Departure] = {}
     """The clients that are departed now."""
     deferrals: dict[int, int] = {}
-    """For each client that is deferred now, the steps that had committed before."""
+    """For each client that a stored run has deferred, the steps that had committed before."""
     invalidated_ranges: dict[int, list[commands.InvalidatedWindowRange]] = msgspec.field(
         default_factory=dict, name="withdrawals"
     )
@@ -305,12 +304,6 @@ class RunState(msgspec.Struct):
         """Return the ranks of a later `epoch` that its boundary step may use, the likeliest first."""
         inventory = self.get_inventory(client, epoch)
         return tuple(rank for _, rank in inventory.head_candidates) if inventory else ()
-
-    def find_required_clients(self, end: Cursor) -> set[int]:
-        """Return the absent clients without which the rows before `end` may not commit."""
-        assert self.epoch
-        sampler = self.epoch.sampler
-        return {client for client in self.deferrals if not is_within_deferral_limits(sampler, client, end)}
 
     def list_initial_blobs(self) -> tuple[bytes, ...]:
         """Return the blobs that a run releases at initialization, unless a successor may need them."""

@@ -21,7 +21,7 @@ class BlockedPeriods:
     def __init__(self, workload: Workload) -> None:
         self._fraction = workload.cluster.max_drop_fraction
         self._departure_limit_s = get_departure_limit_s(workload.cluster.departure_timeout_s)
-        self._suspect_s = SUSPECT_FRACTION * workload.cluster.silence_timeout_s
+        self._suspect_s = SUSPECT_FRACTION * workload.cluster.departure_timeout_s
         population = build_population(workload.population, workload.training.seed)
         is_short = [table.max_ms / 1000 <= self._suspect_s for table in workload.stalls]
         self._links = build_link_profiles(disable_stalls(workload, is_short), population)
@@ -34,17 +34,14 @@ class BlockedPeriods:
         self._start_times_s: dict[float, float] = {}
         """Of the stalls that count as an absence, by their end."""
 
-    def find_removal_time(self, awaited_s: float, deferral_timeout_s: float, resume_s: float) -> float:
-        """Return when a client is deferred or departs, or else `resume_s`, the end of its stall.
-
-        A deferral's timer starts at `awaited_s`, and a departure's with the stall.
-        """
+    def find_removal_time(self, resume_s: float) -> float:
+        """Return when a client departs, or else `resume_s`, the end of its stall."""
         self._process_events(resume_s)
         start_s = self._start_times_s.get(resume_s, resume_s)
-        time_s = min(awaited_s + deferral_timeout_s, start_s + self._departure_limit_s)
+        time_s = start_s + self._departure_limit_s
         while time_s < resume_s and (index := bisect.bisect(self._boundaries_s, time_s)) % 2:
             period_end_s = self._boundaries_s[index] if index < len(self._boundaries_s) else math.inf
-            time_s = period_end_s + min(deferral_timeout_s, self._departure_limit_s)  # The timers restart.
+            time_s = period_end_s + self._departure_limit_s  # The timers restart.
         return min(time_s, resume_s)
 
     def compute_total_s(self, end_s: float) -> float:

@@ -1,11 +1,10 @@
 """The timing model's rule for how long training waits for a stalled client.
 
-After a deferral or a departure, other clients serve the slots. The model gives them the absent one's speed.
+After a departure, other clients serve the slots. The model gives them the absent one's speed.
 """
 
 import bisect
 import heapq
-import math
 from collections.abc import Sequence
 from typing import NamedTuple
 
@@ -13,7 +12,7 @@ import numpy as np
 from numpy.typing import ArrayLike
 
 from gpsl.planning.blocked_periods import BlockedPeriods, find_stall
-from gpsl.sampling.deferral import MAX_DEFERRAL_FRACTION, MAX_TOTAL_FRACTION
+from gpsl.sampling.returns import MAX_TOTAL_FRACTION
 from gpsl.sampling.sampler import MAX_RETURN_FRACTION
 from gpsl.schedule.windows import WindowPlan
 from gpsl.simulation.population import build_population
@@ -21,14 +20,6 @@ from gpsl.simulation.stalls import build_link_profiles
 from gpsl.simulation.workload import Workload
 
 MAX_SIMULATED_OUTAGES = 50_000
-
-
-class _Stall(NamedTuple):
-    resume_s: float
-    awaited_s: float
-    """When training first waited for it."""
-    first_row: int
-    """Of the windows in flight then."""
 
 
 class Removal(NamedTuple):
@@ -52,32 +43,16 @@ def count_dropped_samples(
 
 class Outages:
     def __init__(self, workload: Workload) -> None:
-        self._workload, self._length = workload, workload.length
         self.blocked_periods = BlockedPeriods(workload)
         self.removals: list[Removal] = []
-        self._stalls: dict[int, _Stall] = {}
-        self._expired_stalls: set[_Stall] = set()
+        self._expired_stalls: set[tuple[int, float]] = set()
+        """Pairs of a client and the end of its stall."""
         self._removal_times_s: list[float] = []
-        """When each of those caused a deferral or a departure, in ascending order."""
-        self._first_row = self._end_row = 0
-        self._scaled_end_row = 0.0
-
-    def add_window(self, plan: WindowPlan, weight: float) -> None:
-        """The newly requested window stands for `weight` windows of the run."""
-        row_count = plan.step_count * self._length.batch_size
-        self._first_row = self._end_row - plan.delay_windows * row_count
-        self._end_row += row_count
-        self._scaled_end_row += weight * row_count
+        """When each of those caused a departure, in ascending order."""
 
     def limit_wait(self, client: int, share: float, time_s: float, resume_s: float) -> float:
         """Return when training continues, if it needs `client` at `time_s` in a stall until `resume_s`."""
-        stall = self._stalls.get(client)
-        if stall is None or stall.resume_s != resume_s:
-            stall = self._stalls[client] = _Stall(resume_s, time_s, self._first_row)
-        timeout_s = _get_deferral_timeout_s(
-            self._workload, share, self._end_row - stall.first_row, self._scaled_end_row
-        )
-        end_s = max(time_s, self.blocked_periods.find_removal_time(stall.awaited_s, timeout_s, resume_s))
+        stall, end_s = (client, resume_s), max(time_s, self.blocked_periods.find_removal_time(resume_s))
         if end_s < resume_s and stall not in self._expired_stalls:
             self._expired_stalls.add(stall)
             self.removals.append(Removal(share, end_s, resume_s))
@@ -85,7 +60,7 @@ class Outages:
         return end_s
 
     def count_removals(self, time_s: float) -> int:
-        """Return the number of deferrals and departures up to and including `time_s`."""
+        """Return the number of departures up to and including `time_s`."""
         return bisect.bisect(self._removal_times_s, time_s)
 
 
@@ -129,9 +104,7 @@ def estimate_outages(
         phase = next_phase
         while requests and requests[0][0] == phase < phase_count:  # One phase's timeouts run concurrently.
             _, resume_s, client = heapq.heappop(requests)
-            row_count = (windows[phase // 2].delay_windows + 1) * window_rows
-            timeout_s = _get_deferral_timeout_s(workload, shares[client], row_count, phase // 2 * window_rows)
-            if (removal_s := periods.find_removal_time(time_s, timeout_s, resume_s)) < resume_s:
+            if (removal_s := periods.find_removal_time(resume_s)) < resume_s:
                 removals.append(Removal(shares[client], removal_s, resume_s))
             end_s = max(end_s, removal_s)
         progress += [(time_s, phase), (end_s, phase)]
@@ -143,13 +116,3 @@ def estimate_outages(
     )
     scale = phase_count / phase
     return scale * waited_s, scale * blocked_s, scale * dropped_count
-
-
-def _get_deferral_timeout_s(workload: Workload, share: float, row_count: float, end_row: float) -> float:
-    """Return the wait before the `row_count` rows up to `end_row` may lack a client with `share`."""
-    cluster, pool_size = workload.cluster, workload.length.pool_size
-    remaining_rows = -end_row % pool_size
-    max_fraction = min(MAX_TOTAL_FRACTION, MAX_RETURN_FRACTION / share)
-    if row_count > min(MAX_DEFERRAL_FRACTION * pool_size, max_fraction * remaining_rows):
-        return math.inf
-    return cluster.deferral_timeout_s or math.inf

@@ -183,7 +183,7 @@ class _Prefetch:
             is_late = np.minimum(ready_s, clock.resumed_at_s) > awaited_s + timeout_s
             for client in np.flatnonzero(is_late).tolist():
                 resume_s = clock.resumed_at_s[client]
-                if (removal_s := periods.find_removal_time(awaited_s, timeout_s, resume_s)) < resume_s:
+                if (removal_s := periods.find_removal_time(resume_s)) < resume_s:
                     ready_s[client], returns_s[client] = max(removal_s, awaited_s + timeout_s), resume_s
                     removals.append(Removal(self._shares[client], ready_s[client], resume_s))
             ingested_s = requested_s + self._ingest_s / slice_count

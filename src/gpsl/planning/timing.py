@@ -251,11 +251,10 @@ class _Simulation:
     def _request_windows(self, time_s: float) -> None:
         costs = self._costs
         while (window := self._requested_count) < len(self._windows):
-            plan, weight = self._windows[window]
+            plan, _ = self._windows[window]
             if (required_commits := max(0, window - plan.delay_windows)) >= len(self._commit_times_s):
                 return
             self._requested_count += 1
-            self._clients.outages.add_window(plan, weight)
             quotas = self._rng.multinomial(plan.step_count * self._batch_size, self._clients.shares)
             clients = np.flatnonzero(quotas)
             self._participants[window] = clients, quotas = clients, quotas[clients]

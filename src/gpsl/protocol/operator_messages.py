@@ -75,8 +75,6 @@ class RunStatus(msgspec.Struct):
     """The abandoned run that this one replaces."""
     build: Build | None = None
     """The run's recorded build. Only replicas with the same arithmetic train the run."""
-    deferrals: dict[str, int] = {}
-    """For each client that is deferred now, the steps that had committed before."""
     is_stopped: bool = False
     """Whether the operator has stopped the run, also after it had finished."""
     discarded_samples: int = 0
@@ -206,7 +204,7 @@ class ReplicaStatus(Message, tag="ReplicaStatus"):
 
 class ClientStatus(msgspec.Struct):
     name: str
-    state: Literal["member", "deferred", "departed", "revoked", "not_member"]
+    state: Literal["member", "departed", "revoked", "not_member"]
     is_connected: bool
     sample_count: int
     used_samples: int

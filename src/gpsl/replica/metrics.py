@@ -99,7 +99,6 @@ class StatusCollector(Collector):
                 ("is_paused", "1 if an operator or an error paused the run", run.phase == "paused"),
                 ("dropped_samples", "Samples dropped in the current run", run.dropped_samples),
                 ("departed_clients", "Clients that are departed now", len(run.departures)),
-                ("deferred_clients", "Clients that are deferred now", len(run.deferrals)),
             ]
         if leader := status.leader:
             values += [

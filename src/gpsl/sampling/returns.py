@@ -8,7 +8,11 @@ import numpy as np
 
 from gpsl.sampling import sampler as rules
 from gpsl.sampling.draws import Array
-from gpsl.sampling.sampler import EpochSampler
+from gpsl.sampling.sampler import Deferral, EpochSampler
+
+MAX_TOTAL_FRACTION = 0.2
+"""Limits `Deferral.get_total_fraction`. Missing a fraction x of the remaining rows divides a client's share
+of the rest by 1 - x, so all its returns raise that share by a factor of at most 1 / (1 - this limit)."""
 
 MARGIN_DEVIATIONS = 6.0
 """A client's slot count exceeds its mean by this many standard deviations about once in a million draws."""
@@ -26,3 +30,15 @@ def can_return_after(sampler: EpochSampler, row_count: int) -> Array:
     missed_counts = sampler.skipped_counts + np.minimum(means + margins, slot_counts)
     is_within_limit: Array = missed_counts <= rules.MAX_RETURN_FRACTION * (pool_size - row_count)
     return is_within_limit
+
+
+def is_within_total_limit(deferral: Deferral, stop_row: int) -> bool:
+    return deferral.get_total_fraction(stop_row) <= MAX_TOTAL_FRACTION
+
+
+def can_restore_slots(sampler: EpochSampler, client: int) -> bool:
+    """Return whether an absent client may get back the slots that it has missed so far."""
+    if not sampler.skipped_counts[client]:
+        return True
+    deferral = sampler.get_deferral(client)
+    return sampler.can_readmit(client) and is_within_total_limit(deferral, deferral.first_row)

@@ -35,9 +35,7 @@ class Manifest(msgspec.Struct):
                 training = replace(training, **{key: None})
         if self.format_version < 3 and other.workload.training.automatic_schedule:
             training = training.apply_former_default()
-        cluster = self.workload.cluster
-        if self.format_version < 3 and other.workload.cluster.deferral_timeout_s is None:
-            cluster = cluster.remove_former_default()
+        cluster = replace(self.workload.cluster, deferral_timeout_s=None)
         workload = replace(self.workload, training=training, cluster=cluster)
         migrated = replace(self, format_version=other.format_version, workload=workload)
         return msgspec.json.encode(migrated, order="sorted") == msgspec.json.encode(other, order="sorted")

@@ -257,7 +257,10 @@ def test_trained_window_keeps_its_activations_if_the_arena_has_room(max_in_fligh
     leader.answer_forward(0)
     leader.advance_pipeline()
     leader.pipeline.handle_window_trained(trainer.WindowTrained(1, 0))
-    apply_run_command(leader.run, commands.DeferClients([0], commands.InvalidatedWindowRange(0, 1, 1)), b"")
+    departures = [commands.Departure(0, "no_contact", 0, 0, True)]
+    apply_run_command(
+        leader.run, commands.DepartClients(departures, commands.InvalidatedWindowRange(0, 1, 1)), b""
+    )
     leader.pipeline.revise_windows()
     window = leader.pipeline.windows[0]
     assert (window.state, window.missing_clients, leader.pipeline.training_pass) == (

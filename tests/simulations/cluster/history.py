@@ -276,20 +276,12 @@ class History:
                 record.operator or not all(self.roster.values()),
                 f"P2: neither an operator nor a revocation has ordered {command}",
             )
-        for index in command.clients if isinstance(command, commands.DeferClients) else ():
-            self._check_deferral(index, record.time)
 
     def _check_replaced_run(self, may_reopen):
         """The check closes the epoch, which a reopened run continues."""
         shared_objects = self.replies[self.run.run_id], self._simulation.scenario, self._coverage
         memo = {id(value): value for value in (*shared_objects, self.roster)}
         (copy.deepcopy(self.run, memo) if may_reopen else self.run).check_end()
-
-    def _check_deferral(self, index, time):
-        """The time to replace a silent connection grows with the timeout, which an operator may raise."""
-        timeout_s = self.run.cluster_settings.departure_timeout_s
-        if self._simulation.clients[index].silenced_at <= time - timeout_s:
-            self._check_timeout(commands.Departure(index, "no_contact", 0, 0, True, "deferred"), time)
 
     def _record_added_timeout(self, departure):
         run, client = self.run, self._simulation.clients[departure.client]

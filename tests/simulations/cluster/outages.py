@@ -19,9 +19,7 @@ def draw_outage_scenario(seed):
         window_steps=random.randint(1, 2),
         pipeline_depth=random.randint(2, 6),
     )
-    cluster = ClusterSettings(
-        departure_timeout_s=3.0, deferral_timeout_s=0.8, max_drop_fraction=random.choice([0.35, 1.0])
-    )
+    cluster = ClusterSettings(departure_timeout_s=3.0, max_drop_fraction=random.choice([0.35, 1.0]))
     return replace(
         draw_scenario(seed),
         sample_counts=sample_counts,

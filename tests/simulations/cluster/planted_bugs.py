@@ -29,7 +29,6 @@ from gpsl.replica.coordinator.step.window_state import (
 from gpsl.replica.gateway.store import blocks
 from gpsl.replica.gateway.windows import GatewayWindow
 from gpsl.replica.messages.gateway_messages import ChainExtended
-from gpsl.sampling import deferral
 from gpsl.sampling.sampler import EpochSampler
 
 
@@ -261,17 +260,6 @@ def read_damaged_blocks(monkeypatch):
         return cipher.encrypt(nonce, ciphertext, None)[: len(data) - blocks.OVERHEAD_BYTES] * any(nonce)
 
     monkeypatch.setattr(blocks, "_decrypt_block", decrypt_block)
-
-
-def ignore_deferral_limits(monkeypatch):
-    monkeypatch.setattr(Pipeline, "find_overdue_clients", lambda *_: set())
-
-
-def ignore_total_of_deferrals(monkeypatch):
-    def check_single_deferral(schedule, current, stop_row):
-        return stop_row - current.first_row <= deferral.MAX_DEFERRAL_FRACTION * schedule.sample_counts.sum()
-
-    monkeypatch.setattr(deferral, "_is_within_row_limits", check_single_deferral)
 
 
 def keep_windows_beyond_the_return_limit(monkeypatch):

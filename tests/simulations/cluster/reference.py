@@ -28,9 +28,7 @@ class ReferenceEpoch:
         self.index = index
         self.sample_counts = {client: sample_count for client, (sample_count, _) in shares.items()}
         self.departed_clients = set()
-        self.deferral_steps = {}
         self.deferred_fractions = dict.fromkeys(shares, 0.0)
-        self._deferral_starts = {}
         self.unreadable_samples = set()
         self.missed_samples = set()
         self.used_samples = set()
@@ -85,7 +83,7 @@ class ReferenceEpoch:
         return epoch
 
     def is_absent(self, client):
-        return client in self.departed_clients or client in self.deferral_steps
+        return client in self.departed_clients
 
     def get_unused_samples(self, client):
         samples = [Sample(self.index, client, index) for index in self.orders[client]]
@@ -150,25 +148,13 @@ class ReferenceEpoch:
             self.chunks |= {s: [other for other in group if other.client == s.client] for s in group}
         return rows
 
-    def defer_client(self, client, step):
-        self.deferral_steps[client], self._deferral_starts[client] = step, self._get_deferral_start(client)
-
     def get_deferred_fraction(self, client, row_count=0):
-        """Return what a client's deferrals add up to, if it also misses the next `row_count` rows."""
-        first_row, pool_size = self._get_deferral_start(client)
-        total = self.deferred_fractions[client]
-        if client not in self.deferral_steps and (missed_count := self.skipped_counts[client]):
-            total += missed_count / (missed_count + self.slots.count(client))
-        return total + (len(self.used_samples) + row_count - first_row) / pool_size
-
-    def end_deferral(self, client, row_count=0):
-        self.deferred_fractions[client] = self.get_deferred_fraction(client, row_count)
-        self.deferral_steps.pop(client, None)
-        self._deferral_starts.pop(client, None)
-
-    def _get_deferral_start(self, client):
+        """Return what a client's returns add up to, if it also misses the next `row_count` rows."""
         pool_size = sum(len(self.get_unused_samples(c)) for c in self.orders.keys() - self.departed_clients)
-        return self._deferral_starts.get(client, (len(self.used_samples), pool_size or 1))
+        total = self.deferred_fractions[client]
+        if missed_count := self.skipped_counts[client]:
+            total += missed_count / (missed_count + self.slots.count(client))
+        return total + row_count / (pool_size or 1)
 
     def admit_client(self, client, sample_count, offsets):
         self.sample_counts = self.sample_counts | {client: sample_count}
@@ -180,7 +166,7 @@ class ReferenceEpoch:
             self.slots.insert(offset, client)
 
     def can_restore_slots(self, client, scenario):
-        if client in self.deferral_steps or not self.skipped_counts[client]:
+        if not self.skipped_counts[client]:
             return True
         return (
             self.skipped_counts[client] <= scenario.max_return_fraction * len(self.slots)
@@ -209,14 +195,13 @@ class ReferenceEpoch:
             *[planned_row_counts]
             * (not any(skipping_windows) and self._may_keep_rows(sum(planned_row_counts), scenario)),
             kept_row_counts,
-            *[[]] * (client in self.deferral_steps),
         ]:
             slot_count, slots = self._scan_slots(window_row_counts, skipping_windows)
             planned, later = self.slots[:slot_count], self.slots[slot_count:]
             missed_count = self.skipped_counts[client] + planned.count(client)
             if missed_count <= scenario.max_return_fraction * len(later):
                 break
-        self.end_deferral(client, sum(window_row_counts))
+        self.deferred_fractions[client] = self.get_deferred_fraction(client, sum(window_row_counts))
         for offset in draw_return_offsets(len(later), missed_count, self._seed, step, client).tolist():
             later.insert(offset, client)
         self.slots = [

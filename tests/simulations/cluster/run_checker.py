@@ -93,11 +93,7 @@ class RunChecker:
     def is_exhausted(self):
         """Whether the last epoch has no samples left."""
         epoch = self.epoch
-        return (
-            epoch
-            and epoch.index == self._training.epochs - 1
-            and not (epoch.count_remaining_samples() or epoch.deferral_steps)
-        )
+        return epoch and epoch.index == self._training.epochs - 1 and not epoch.count_remaining_samples()
 
     def get_known_counts(self):
         return self.earlier_max_sample_counts | dict(self._guard.max_sample_counts)
@@ -118,7 +114,7 @@ class RunChecker:
     def check_command(self, command, entry):
         if isinstance(
             command,
-            commands.DepartClients | commands.DeferClients | commands.ReadmitClient | commands.DropSamples,
+            commands.DepartClients | commands.ReadmitClient | commands.DropSamples,
         ):
             self._coverage["openings voided by a membership change"] += self.pending_epoch is not None
             self.pending_epoch, self._has_membership_events = None, True
@@ -148,8 +144,6 @@ class RunChecker:
                 self._check_window(command, entry)
             case commands.DepartClients():
                 self._check_departures(command.departures, command.invalidated_range)
-            case commands.DeferClients():
-                self._check_deferral(command)
             case commands.SkipBackward():
                 require(False, f"P1: windows {command.windows} lose their backward phase")
             case commands.DiscardSealedWindows():
@@ -217,7 +211,7 @@ class RunChecker:
         window, reference, epoch = len(self.link_entries) - 1, self.reference, self.epoch
         require(epoch and reference.awaits_verdict, f"P6: the run is abandoned in window {window}")
         step_count = reference.get_window_steps(epoch.count_remaining_samples())
-        if step_count == 0 and epoch.index == self._training.epochs - 1 and not epoch.deferral_steps:
+        if step_count == 0 and epoch.index == self._training.epochs - 1:
             self._coverage["trials: exhausted"] += 1
             return
         verdict = model.choose_verdict(self._training, window, reference.step_count + max(1, step_count))
@@ -446,7 +440,6 @@ class RunChecker:
             self._coverage["trials: passed"] += 1
         if is_boundary:
             self._extend_horizon(self._extended_total_steps)
-        self._check_deferral_limits()
         self._add_link(command, entry)
 
     def _check_stored_rows(self, command, expected):
@@ -501,7 +494,6 @@ class RunChecker:
                 self._recorded_drops[client] += remaining_count
                 self._remove_client(client, invalidated_range)
                 self.epoch.departed_clients.add(client)
-                self.epoch.end_deferral(client)
             self.departures[client] = departure
             self.ever_departed_clients.add(client)
             if departure.reason in ("announced", "operator", "revoked"):
@@ -635,26 +627,6 @@ class RunChecker:
     def _list_planned_row_counts(self):
         steps = self.reference.list_planned_steps()
         return [(stop - start) * self._training.batch_size for start, stop in pairwise(steps)]
-
-    def _check_deferral(self, command):
-        for client in command.clients:
-            require(self.epoch.get_remaining_samples(client), f"client {client} is deferred without a sample")
-            self._remove_client(client, command.invalidated_range)
-            self.epoch.defer_client(client, self.reference.step_count)
-        absences = {c: commands.Departure(c, "no_contact", 0, 0, True) for c in self.epoch.deferral_steps}
-        self._check_current_loss(absences)
-
-    def _check_deferral_limits(self):
-        epoch, scenario = self.epoch, self._scenario
-        for client, step in epoch.deferral_steps.items():
-            self._coverage["windows without a deferred client"] += 1
-            row_count = (self.reference.step_count - step) * self._training.batch_size
-            require(
-                row_count <= scenario.max_deferral_fraction * sum(epoch.sample_counts.values())
-                and epoch.skipped_counts[client] <= scenario.max_return_fraction * len(epoch.slots)
-                and epoch.get_deferred_fraction(client) <= scenario.max_total_fraction,
-                f"step {self.reference.step_count} exceeds the limits of the deferral of client {client}",
-            )
 
     def _check_evaluation(self, command):
         client_weight, server_weight = self.reference.states[self.link_steps.index(command.step)]

@@ -35,7 +35,7 @@ class Scenario:
     """Whether windows with several clients go through a budget of a few rows."""
     has_slow_loads: bool = False
     """Whether slow `load_dataset` calls are among the faults."""
-    max_deferral_fraction: float = 0.05
+    total_fraction_scale: float = 0.05
     continuation_count: int = 0
     """How often the operator continues each run."""
     has_trials: bool = False
@@ -50,8 +50,7 @@ class Scenario:
 
     @property
     def max_total_fraction(self):
-        """Odd training seeds reach it before the limit of one deferral."""
-        return self.max_deferral_fraction * (0.6 if self.runs[0].training.seed % 2 else 4)
+        return self.total_fraction_scale * (0.6 if self.runs[0].training.seed % 2 else 4)
 
     @property
     def departure_timeout(self):
@@ -63,11 +62,7 @@ def draw_scenario(seed):
     window_count_range = random.choice(WINDOW_COUNT_RANGES)
     while (scenario := _draw_candidate(random, *window_count_range)) is None:
         pass
-    cluster = msgspec.structs.replace(
-        scenario.runs[0].cluster, deferral_timeout_s=random.choice([0.6, 1.2, 45.0])
-    )
-    runs = [msgspec.structs.replace(run, cluster=cluster) for run in scenario.runs]
-    return replace(scenario, runs=runs, max_deferral_fraction=random.choice([0.3, 1.0]))
+    return replace(scenario, total_fraction_scale=random.choice([0.3, 1.0]))
 
 
 def add_operations(scenario, seed):

@@ -16,7 +16,7 @@ from gpsl.protocol import operator_messages as api
 from gpsl.replica.coordinator import run_leader, validation_requests
 from gpsl.replica.coordinator.epoch import opener as epoch_opener
 from gpsl.replica.gateway import budget, pacing
-from gpsl.sampling import deferral, draws, returns, sampler
+from gpsl.sampling import draws, returns, sampler
 from gpsl.schedule.limits import choose_pipeline_settings
 from tests.simulations.cluster import model
 from tests.simulations.cluster.client import Client
@@ -250,8 +250,7 @@ def run_scenario(seed, scenario, injector_type, is_tracing=False):
     with (
         patch.object(draws, "BLOCK_SLOTS", scenario.block_slots),
         patch.object(sampler, "MAX_RETURN_FRACTION", scenario.max_return_fraction),
-        patch.object(deferral, "MAX_DEFERRAL_FRACTION", scenario.max_deferral_fraction),
-        patch.object(deferral, "MAX_TOTAL_FRACTION", scenario.max_total_fraction),
+        patch.object(returns, "MAX_TOTAL_FRACTION", scenario.max_total_fraction),
         patch.object(returns, "MARGIN_DEVIATIONS", 0.0),  # Draws beyond the margin are then frequent.
         patch.object(wire, "MAX_PART_BYTES", 8),
         patch.object(validation_requests, "MAX_REPLY_ROWS", 2),

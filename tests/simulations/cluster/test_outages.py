@@ -1,4 +1,4 @@
-"""Substitution and deferral under random faults, and what one event costs."""
+"""Substitution and returns under random faults, and what one event costs."""
 
 from collections import Counter
 from dataclasses import replace
@@ -16,7 +16,7 @@ from tests.simulations.cluster.simulation import run_scenario
 from tests.simulations.cluster.test_liveness import disable_logging  # noqa: F401
 from tests.simulations.consensus.checker import SafetyViolation
 
-EXPECTED_EVENTS = ["windows without a deferred client", "returns that keep the planned windows"]
+EXPECTED_EVENTS = ["returns that keep the planned windows"]
 SEAL_EVENTS = ["entries: UnsealWindows", "entries: DiscardSealedWindows"]
 BATCH_SIZE, STEP_COUNT, PIPELINE_DEPTH = 8, 30, 6
 
@@ -44,8 +44,6 @@ def test_outages_break_no_promise(seed_count, events):
         (planted_bugs.keep_samples_of_discarded_windows, "two different complete sums"),
         (planted_bugs.ignore_sums_of_earlier_leaders, "two different complete sums"),
         (planted_bugs.hold_sealed_windows_without_a_timeout, "held without a fault"),
-        (planted_bugs.ignore_deferral_limits, "limits of the deferral"),
-        (planted_bugs.ignore_total_of_deferrals, "limits of the deferral"),
         (planted_bugs.keep_windows_beyond_the_return_limit, "returns with"),
     ],
 )
@@ -79,7 +77,7 @@ def run_with_event(inject_event, max_steps=STEP_COUNT, epochs=1, seed=1, **scena
     training = TrainingSettings(
         BATCH_SIZE, epochs, 2, max_steps, window_steps=1, pipeline_depth=PIPELINE_DEPTH
     )
-    cluster = ClusterSettings(departure_timeout_s=3.0, deferral_timeout_s=0.8, max_drop_fraction=0.5)
+    cluster = ClusterSettings(departure_timeout_s=3.0, max_drop_fraction=0.5)
     scenario = replace(
         draw_outage_scenario(0),
         initial_client_count=4,
@@ -88,7 +86,7 @@ def run_with_event(inject_event, max_steps=STEP_COUNT, epochs=1, seed=1, **scena
         runs=[RunSettings(training, cluster)],
         block_slots=2**16,
         max_return_fraction=0.1,
-        **{"max_deferral_fraction": 1.0, "sample_counts": [700, 700, 700, 300]} | scenario_fields,
+        **{"total_fraction_scale": 1.0, "sample_counts": [700, 700, 700, 300]} | scenario_fields,
     )
     return run_scenario(seed, scenario, SingleEventInjector)
 
@@ -108,9 +106,8 @@ def count_uploaded_rows(simulation):
     [
         (lambda faults, _: faults._corrupt_samples(), "DropSamples"),
         (lambda faults, client: faults._announce_departure(client, 0.3), "ReadmitClient"),
-        (lambda faults, client: faults._pause_client(client, 1.6), "DeferClients"),
     ],
-    ids=["unreadable", "return", "deferral"],
+    ids=["unreadable", "return"],
 )
 @pytest.mark.usefixtures("use_one_gradient_magnitude")
 def test_event_wastes_only_the_rows_of_its_client(inject_event, entry, monkeypatch):
@@ -125,21 +122,8 @@ def test_event_wastes_only_the_rows_of_its_client(inject_event, entry, monkeypat
     assert count_uploaded_rows(run_with_event(inject_event)) > max_row_count
 
 
-@pytest.mark.parametrize("seed", range(1, 7))
-def test_training_waits_at_the_limit_of_a_deferral_and_drops_nothing(seed):
-    """With a larger `max_client_delay`, the client may return before the limit is reached."""
-    simulation = run_with_event(
-        lambda faults, client: faults._pause_client(client, 2.6),
-        seed=seed,
-        max_deferral_fraction=0.01,
-        max_client_delay=0.01,
-    )
-    assert simulation.coverage["windows without a deferred client"] == 3
-    assert not simulation.history.run.ever_departed_clients
-
-
 @pytest.mark.parametrize("gateway_offset", [0, 1], ids=["same gateway", "other gateway"])
-def test_restarted_client_is_not_deferred_while_its_previous_session_is_open(gateway_offset):
+def test_restarted_client_does_not_depart_while_its_previous_session_is_open(gateway_offset):
     def restart_without_reset(_, client):
         def open_connection_to_gateway(*arguments):
             with patch.object(replica, "gateways", [gateway]):
@@ -161,7 +145,6 @@ def test_restarted_client_is_not_deferred_while_its_previous_session_is_open(gat
     refused_clients = []
     simulation = run_with_event(restart_without_reset)
     assert set(refused_clients) == {3}
-    assert not simulation.coverage["entries: DeferClients"]
     assert not simulation.history.run.ever_departed_clients
 
 
@@ -174,7 +157,6 @@ def test_client_that_hangs_after_each_return_departs():
         client.process.protocol._begin_forward = pause_process
 
     simulation = run_with_event(hang_on_every_request, max_steps=100)
-    assert simulation.coverage["entries: DeferClients"] == 1
     assert simulation.history.run.ever_departed_clients == {3}
 
 

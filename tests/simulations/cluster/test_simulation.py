@@ -35,7 +35,6 @@ EXPECTED_EVENTS = [
     "entries: AcceptInputs",
     "entries: AcceptLoss",
     "entries: ChangeSettings",
-    "entries: DeferClients",
     "entries: DropSamples",
     "entries: RecordEvaluation",
     "entries: RescaleGradients",
@@ -205,5 +204,5 @@ def test_run_that_is_stopped_after_a_revocation_breaks_no_promise():
     assert coverage["entries: RevokeClient"] and coverage["entries: StopRun"]
 
 
-def test_client_is_not_deferred_while_it_rejoins_a_leader_that_was_paused():
+def test_client_does_not_depart_while_it_rejoins_a_leader_that_was_paused():
     assert run_seed(111010870).coverage["entries: CommitWindow"]

@@ -15,7 +15,6 @@ from tests.simulations.cluster.client import ClientProcess
 from tests.simulations.cluster.faults import ClusterFaultInjector
 from tests.simulations.cluster.simulation import run_scenario
 from tests.simulations.cluster.test_liveness import SCENARIO, disable_logging  # noqa: F401
-from tests.simulations.cluster.test_outages import run_with_event
 from tests.simulations.consensus.checker import LivenessViolation
 
 
@@ -42,19 +41,6 @@ def run_with_initial_fault(inject_fault, epochs=1):
         SCENARIO, sample_counts=[12] * 4, runs=runs, max_return_fraction=100.0, fault_duration=0.0
     )
     return run_scenario(1, scenario, InitialFaultInjector)
-
-
-def test_deferred_client_with_changed_data_departs_without_a_timeout():
-    def restart_with_changed_data(faults, client):
-        client.mark_disturbed(1.6)
-        client.kill(resets_connections=True)
-        client.saved_sample_counts.clear()
-        client.sample_count += 1
-        faults._scheduler.schedule(1.6, client.start)
-
-    simulation = run_with_event(restart_with_changed_data, max_steps=100)
-    assert simulation.coverage["entries: DeferClients"] == 1
-    assert [departure.reason for departure in list_departures(simulation)] == ["sample_list_changed"]
 
 
 @pytest.mark.parametrize(("defect", "detail"), [("NaN gradient", "NaN"), ("wrong shape", "wrong shape")])

@@ -580,9 +580,8 @@ class ClientProtocol:
         try:
             worker.check_allocation(offer.allocation)
         except SampleListChangedError as error:
-            # A late `Leave` would void the next epoch's opening, again and again. The client has departed
-            # already, or it is deferred and the leader departs it on this problem.
-            raise _ReturnRefusedError(SAMPLE_LIST_CHANGED) from error
+            # A late `Leave` would void the next epoch's opening, again and again.
+            raise DataError(SAMPLE_LIST_CHANGED) from error
         if offer.requires_validation:
             worker.check_validation_dataset()
         blocked_s, self._blocked_s = self._blocked_s, 0.0
@@ -660,10 +659,6 @@ class ClientProtocol:
 
 class RefusedError(GpslError):
     """A replica refused the client's certificate, version or Task."""
-
-
-class _ReturnRefusedError(DataError):
-    code = error_codes.SAMPLE_LIST_CHANGED
 
 
 def _build_problem(error: Exception) -> wire.Problem:

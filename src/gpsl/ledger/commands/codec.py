@@ -171,9 +171,7 @@ def _upgrade_command(command: Command) -> Command:
         return msgspec.structs.replace(command, limits_share=False)
     if isinstance(command, StartRun):
         settings = msgspec.structs.replace(
-            command.settings,
-            training=command.settings.training.apply_former_default(),
-            cluster=command.settings.cluster.remove_former_default(),
+            command.settings, training=command.settings.training.apply_former_default()
         )
         return msgspec.structs.replace(command, settings=settings)
     return command

@@ -70,7 +70,7 @@ class DepartClients(RequestedCommand, frozen=True, tag="DepartClients"):
 
 
 class DeferClients(BaseCommand, frozen=True, tag="DeferClients"):
-    """Lets training go on without clients, within the limits of `gpsl.sampling.deferral`. Drops nothing."""
+    """Lets training go on without clients, and drops nothing. Only ledgers of up to 0.6.0 have it."""
 
     clients: list[int]
     invalidated_range: InvalidatedWindowRange = msgspec.field(name="withdrawal")

@@ -21,7 +21,6 @@ from gpsl.replica.coordinator.epoch.blocks import propose_blocks
 from gpsl.replica.coordinator.epoch.opener import EpochOpener
 from gpsl.replica.coordinator.evaluation import Evaluation, find_unevaluated_checkpoint, select_checkpoint
 from gpsl.replica.coordinator.membership.admissions import Admissions
-from gpsl.replica.coordinator.membership.deferrals import Deferrals
 from gpsl.replica.coordinator.membership.departures import Membership
 from gpsl.replica.coordinator.membership.drop_guard import GuardedLoss
 from gpsl.replica.coordinator.membership.gateway_updates import MembershipFeed
@@ -63,8 +62,6 @@ class LeaderPhase(enum.Enum):
     """The run is paused, has ended, is outside its training hours, or waits for an evaluation."""
     COMMITTING = enum.auto()
     """Between two attempts, while proposals are uncommitted."""
-    DEFERRAL = enum.auto()
-    """No step is left without the deferred clients."""
     INVENTORY = enum.auto()
     """No step is left before the next epoch opens."""
     INITIALIZING = enum.auto()
@@ -113,7 +110,6 @@ class RunLeader:
         self.arbiter = SessionArbiter(
             self.sessions, environment.get_time, lambda: run.settings.cluster.departure_timeout_s
         )
-        self._deferrals = Deferrals(run, self.changes, self.sessions, self.arbiter)
         self.reports = SampleReports(run, self.membership, self.changes, self.arbiter)
         weight_bytes = prepared.unaveraged_weight_bytes or prepared.sizes.client_weight_bytes
         self.prefetcher = Prefetcher(self, store, copier, weight_bytes)
@@ -171,7 +167,7 @@ class RunLeader:
             return LeaderPhase.INVENTORY
         if run.pending_epoch or run.get_remaining_samples() >= run.settings.training.batch_size:
             return LeaderPhase.READY
-        return LeaderPhase.DEFERRAL if run.deferrals else LeaderPhase.INVENTORY
+        return LeaderPhase.INVENTORY
 
     def find_awaited_clients(self) -> tuple[set[int], float]:
         """Return the clients that the next commit waits for, and for how long it has."""
@@ -184,9 +180,7 @@ class RunLeader:
             return window.missing_clients - self.prefetcher.fetched_clients, now - window.phase_started_at
         if (inventory := self.opener.inventory) and not self.pipeline:
             return inventory.get_awaited_clients(), now - inventory.started_at
-        clients = self.pipeline.find_overdue_clients() if self.pipeline else self._get_last_deferred_clients()
-        timeouts = self.membership.timers.find_timeouts(clients, 0.0).values()
-        return clients, max((timeout.elapsed_s for timeout in timeouts), default=0.0)
+        return set(), 0.0
 
     def discard_speculation(self) -> None:
         self.pipeline = None
@@ -294,13 +288,10 @@ class RunLeader:
         if self.pipeline and (indices := self.changes.seals.list_repeated_windows(self.pipeline)):
             # Others may await a change of rows.
             client_sets = [self.pipeline.get_awaited_clients(indices), evaluation_clients]
-        deferred_clients = self._get_last_deferred_clients()
-        is_waiting = (client_sets or deferred_clients) and not self.changes.is_delaying_requests()
-        awaited_clients = deferred_clients.union(*client_sets) if is_waiting else None
+        is_waiting = client_sets and not self.changes.is_delaying_requests()
+        awaited_clients = set[int]().union(*client_sets) if is_waiting else None
         owes_rows = self.lookahead.owes_data if self.prefetcher.is_active else None
         self.opener.handle_tick(now, self.membership.check_timeouts(now, awaited_clients, owes_rows))
-        if self.pipeline:
-            self._deferrals.defer_silent_clients(self.pipeline, self.membership.timers)
 
     def process_changes(self) -> None:
         """Act on everything that has happened since the last call."""
@@ -325,6 +316,11 @@ class RunLeader:
                 self.fail_run(problem)
             elif self.run.has_skipped_windows:
                 self.fail_run(f"gpsl 0.3.0 has planned steps without a client-side update, so {OLD_RUN_HINT}")
+            elif self.run.deferrals:
+                name = self.proposer.proposed.clients[min(self.run.deferrals)].name
+                self.fail_run(
+                    f"unless `gpsl clients drop` removes the deferred client {name!r}, {OLD_RUN_HINT}"
+                )
             elif self.run.has_required_evaluations and not self._prepared.has_validation:
                 cause = "training.early_stopping_metric" if self.run.early_stopping else "`gpsl evaluate`"
                 self.fail_run(f"{cause} needs a Task with load_validation_dataset")
@@ -396,13 +392,10 @@ class RunLeader:
         if self.evaluation:
             self.evaluation.set_suspended(bool(self.resumes_at))
 
-    def _get_last_deferred_clients(self) -> set[int]:
-        return set(self.run.deferrals if self.phase is LeaderPhase.DEFERRAL else ())
-
     def _repeat_return_offers(self) -> None:
         """A session got no offer if it opened while the run was finished, or its epoch provisional."""
         if self.run.accepts_returns and not self._accepted_returns:
-            for client in sorted({*self.run.departures, *self.run.deferrals}):
+            for client in sorted(self.run.departures):
                 self.membership.offer_return(client)
         self._accepted_returns = self.run.accepts_returns
 

@@ -166,10 +166,6 @@ def _handle_client_event(leader: RunLeader, client: int, event: wire.ClientEvent
             if event.blocked_s >= leader.run.settings.cluster.departure_timeout_s:
                 leader.membership.blocked_clients.add(client)
             leader.membership.request_return(client)
-        case wire.Problem() if (
-            event.code == error_codes.SAMPLE_LIST_CHANGED and client in leader.run.deferrals
-        ):
-            _handle_client_event(leader, client, wire.Leave("sample_list_changed"))
         case wire.Problem():
             leader.membership.report_problem(client, event.detail, event.is_outage)
             leader.membership.timers.record_problem(client)

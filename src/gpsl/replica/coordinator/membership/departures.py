@@ -169,8 +169,7 @@ class Membership:
 
     def offer_return(self, client: int) -> None:
         """A client that the pending epoch counts on gets no offer, whose failure would discard its work."""
-        is_absent = client in self._run.deferrals or not self._run.is_present(client)
-        if is_absent and (allocation := self._get_returnable_allocation(client)):
+        if not self._run.is_present(client) and (allocation := self._get_returnable_allocation(client)):
             # An accepted client that returns without its validation set would hold the run again.
             departure = self._run.departures.get(client)
             requires_validation = bool(
@@ -231,9 +230,7 @@ class Membership:
         self.presence.check_silence(self.timers)
         needed_clients = set(awaited_clients or ())
         if run.epoch:
-            needed_clients.update(
-                np.flatnonzero(run.epoch.sampler.get_remaining_counts()).tolist(), run.deferrals
-            )
+            needed_clients.update(np.flatnonzero(run.epoch.sampler.get_remaining_counts()).tolist())
         timeouts = self.timers.find_timeouts(needed_clients, SUSPECT_FRACTION * timeout_s)
         if owes_rows:
             timeouts = {c: t for c, t in timeouts.items() if c in (awaited_clients or ()) or owes_rows(c)}
@@ -312,10 +309,7 @@ class Membership:
         run = self._run
         departure = run.departures.get(client)
         allocation = run.epoch.get_allocation(client) if run.epoch else None
-        may_return = departure.may_return if departure else client in run.deferrals
-        if may_return and run.accepts_returns:
-            return allocation
-        return None
+        return allocation if departure and departure.may_return and run.accepts_returns else None
 
     def _notify_departed(self, client: int) -> None:
         departure = self._run.departures[client]

@@ -6,7 +6,7 @@ Rules:
   dropped, and it returns with its later slots.
 - Kept windows lack a client's slots. Shifting their rows would bias later windows, so no return does.
 - A return therefore keeps the planned windows only if every absent client can still return after them,
-  within its total in `gpsl.sampling.deferral`.
+  within its total in `gpsl.sampling.returns`.
 - It keeps no window without a backward phase, whose rows any skipped slot would shift.
 """
 
@@ -18,10 +18,9 @@ import numpy as np
 from gpsl.ledger.commands import AdmitClient, Allocation, DropMissedSamples, ReadmitClient
 from gpsl.ledger.run_state import RunState
 from gpsl.sampling import sampler as rules
-from gpsl.sampling.deferral import can_restore_slots, is_within_total_limit
 from gpsl.sampling.draws import draw_admission_offsets, draw_return_offsets
 from gpsl.sampling.permutation import INDEX_DTYPE
-from gpsl.sampling.returns import can_return_after
+from gpsl.sampling.returns import can_restore_slots, can_return_after, is_within_total_limit
 
 MAX_KEPT_ROWS = 2**22
 """A return selects its kept windows in one call, which must not look like a hung leader."""
@@ -84,15 +83,10 @@ def plan_reselecting_return(
     row_count = max(0, min(kept_rows - sampler.used_counts.sum(), run.get_remaining_samples()))
     steps = [step for step in run.list_planned_steps() if (step - run.step_count) * batch_size <= row_count]
     stop_row = int(sampler.used_counts.sum()) + (steps[-1] - run.step_count) * batch_size
-    if len(steps) > 1 and not (
-        client in run.deferrals or is_within_total_limit(sampler.get_deferral(client), stop_row)
-    ):
+    if len(steps) > 1 and not is_within_total_limit(sampler.get_deferral(client), stop_row):
         return None
     command = _plan_return(run, client, steps, append_block)
-    if not command.planned_slots or _is_within_return_limit(run, command):
-        return command
-    # A deferred client gets here only with a draw beyond the margin of `can_return_after`. It loses nothing.
-    return _plan_return(run, client, steps[:1], append_block) if client in run.deferrals else None
+    return command if not command.planned_slots or _is_within_return_limit(run, command) else None
 
 
 def _is_within_return_limit(run: RunState, command: ReadmitClient) -> bool:

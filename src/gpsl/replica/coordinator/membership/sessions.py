@@ -17,14 +17,11 @@ class Sessions:
     def __init__(self, environment: Environment, spans: Spans) -> None:
         self.moving_clients: Counter[int] = Counter()
         """The clients whose previous gateway may still write their rows, or report a reply."""
-        self.aborted_clients: set[int] = set()
-        """The leader has closed their last session."""
         self._spans = spans
         self._last_gateways: dict[int, int] = {}
         self._environment = environment
         self._gateways: dict[int, int] = {}
         self._close_times: dict[int, float] = {}
-        self._joined_clients: set[int] = set()
         self._keys: dict[int, MaskingKey] = {}
         self._unpublished_keys: dict[int, MaskingKey] = {}
 
@@ -40,9 +37,7 @@ class Sessions:
             self._environment.send_to_gateway(previous, CloseSession(client))
             self.moving_clients[client] += 1
             self._spans.call_after_barrier(lambda: self._finish_move(client))
-        self.aborted_clients.discard(client)
         self._gateways[client] = self._last_gateways[client] = gateway
-        self._joined_clients.add(client)
 
     def record_masking_key(self, client: int, key: MaskingKey) -> bool:
         """Return whether `key` replaces another one, whose masks the client can no longer derive."""
@@ -50,10 +45,6 @@ class Sessions:
         if previous != key:
             self._keys[client] = self._unpublished_keys[client] = key
         return previous is not None and previous.public_key != key.public_key
-
-    def has_joined(self, client: int) -> bool:
-        """Return whether `client` has joined this leader, and again after any `abort_session`."""
-        return client in self._joined_clients
 
     def get_masking_key(self, client: int) -> MaskingKey:
         return self._keys[client]
@@ -72,9 +63,7 @@ class Sessions:
 
     def abort_session(self, client: int, on_aborted: Callable[[], None]) -> None:
         """Call `on_aborted` when no gateway can receive a reply to any earlier request of `client`."""
-        self._joined_clients.discard(client)
         broadcast_command(self._environment, CloseSession(client))
-        self.aborted_clients.add(client)
         self._spans.call_after_barrier(on_aborted)
 
     def close_session(self, client: int, gateway: int) -> None:

@@ -15,7 +15,6 @@ Rules:
   keeps half of the time that it had left when the ending term began, to reconnect and to start again.
 """
 
-import math
 from collections.abc import Collection, Iterable
 from typing import Literal, NamedTuple
 
@@ -100,8 +99,6 @@ class _TimerSet:
 
 class ClientTimers:
     def __init__(self, now: float, inherited: RecordTimers | None = None) -> None:
-        self.time_since_pause_s = math.inf
-        """The time since the last pause of the leader in which clients may have closed their connections."""
         self.suspended_clients: Iterable[int] = ()
         self.transfers = TransferAttempts()
         self._last_tick = now
@@ -196,9 +193,6 @@ class ClientTimers:
         self._elapsed_s += tick_s
         for timers in (self._silence, self._waits):
             timers.exclude_time(self.suspended_clients, tick_s)
-        self.time_since_pause_s += tick_s
-        if now - self._last_tick > max(2 * get_heartbeat_interval_s(timeout_s), MIN_TICK_LIMIT_S):
-            self.time_since_pause_s = 0.0
         self._last_tick = now
         start_times = self._waits.start_times
         if awaited_clients is None:
@@ -211,12 +205,6 @@ class ClientTimers:
         return self._waits.start_times.keys() & self._waits.find_expired_clients(
             self._elapsed_s, min_duration_s
         )
-
-    def find_silent_clients(self, clients: Iterable[int], timeout_s: float) -> list[int]:
-        """Return those that have been both awaited and without contact for `timeout_s`."""
-        now = self._elapsed_s
-        silent_clients = self._silence.find_expired_clients(now, timeout_s)
-        return sorted(silent_clients.intersection(clients, self._waits.find_expired_clients(now, timeout_s)))
 
     def find_timeouts(self, clients: Iterable[int], timeout_s: float) -> dict[int, Timeout]:
         timeouts, now, clients = {}, self._elapsed_s, set(clients)

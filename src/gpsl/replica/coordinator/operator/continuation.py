@@ -22,7 +22,7 @@ from gpsl.ledger.commands import (
 from gpsl.ledger.run_state import RunState
 from gpsl.ledger.transitions import apply_run_command
 from gpsl.protocol import operator_messages as api
-from gpsl.sampling.deferral import can_restore_slots
+from gpsl.sampling.returns import can_restore_slots
 from gpsl.sampling.sampler import Selection, rank_occurrences
 from gpsl.schedule.windows import MAX_TOTAL_STEPS, check_total_steps
 
@@ -138,7 +138,7 @@ def _estimate_remaining_samples(run: RunState, epochs: int, departing_clients: s
     assert run.epoch
     later_samples = (epochs - 1 - run.epoch.index) * _estimate_pool_size(run, departing_clients)
     sampler = run.epoch.sampler
-    clients = {*np.flatnonzero(sampler.is_active).tolist(), *run.deferrals} - departing_clients
+    clients = set(np.flatnonzero(sampler.is_active).tolist()) - departing_clients
     return int(sampler.get_unused_counts()[list(clients)].sum()) + later_samples
 
 

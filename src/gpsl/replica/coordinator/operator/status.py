@@ -51,7 +51,6 @@ def build_run_status(state: ClusterState, run: RunState, is_off_hours: bool) -> 
             api.DepartureStatus(state.clients[client].name, d.reason, d.step, d.dropped_samples, d.detail)
             for client, d in run.departures.items()
         ],
-        deferrals={state.clients[client].name: step for client, step in run.deferrals.items()},
         unreadable_samples={
             state.clients[client].name: count for client, count in enumerate(unreadable_counts) if count
         },
@@ -209,8 +208,6 @@ def list_clients(
             row.state = "revoked"
         elif state.run and client in state.run.departures:
             row.state = "departed"
-        elif state.run and client in state.run.deferrals:
-            row.state = "deferred"
         rows.append(row)
     return api.ClientList(rows)
 
@@ -249,10 +246,6 @@ def describe_command(
                     f"({departure.reason}{departure.detail and ': '}{departure.detail}); "
                     f"{departure.dropped_samples} samples dropped"
                 )
-        case commands.DeferClients():
-            for client in command.clients:
-                name = state.clients[client].name
-                yield f"client {name!r} is deferred after step {command.invalidated_range.step}"
         case commands.DiscardSealedWindows():
             yield (
                 f"{command.sample_count} samples dropped after step {command.step}, because their gradient "
@@ -264,8 +257,6 @@ def describe_command(
         case commands.DropMissedSamples():
             name = state.clients[command.client].name
             yield f"client {name!r} is back too late for {command.sample_count} samples, which stay dropped"
-        case commands.ReadmitClient() if command.client not in earlier_departures:  # It was deferred.
-            yield f"client {state.clients[command.client].name!r} returned after step {command.step}"
         case commands.DropSamples():
             yield (
                 f"client {state.clients[command.client].name!r} cannot read "

@@ -79,7 +79,6 @@ class Pipeline:
         """The part of `max_in_flight_bytes` that the row store uses."""
         self.store_row_count = 0
         """The uncommitted rows that the row store has room for."""
-        self._awaits_silent_client = False
         self._is_training_suspended = False
         self._has_stale_cursor = False
         self.requests = WindowRequests(self.windows, self.attempt, environment, sessions, spans)
@@ -157,18 +156,12 @@ class Pipeline:
     def get_awaited_clients(self, window_indices: Collection[int] = ()) -> set[int]:
         """Consider only `window_indices`, unless it is empty."""
         indices = self.windows.keys() & window_indices if window_indices else self.windows.keys()
-        clients = self.find_overdue_clients() if self._next_to_train in indices else set()
+        clients = set()
         if (window := self.get_window_awaiting_key()) and (
             self._run.get_seal(window.spec.window) or window.key_holder not in self._sessions
         ):
             clients.add(window.key_holder)
         return clients.union(*(self.windows[index].missing_clients for index in indices))
-
-    def find_overdue_clients(self, window: Window | None = None) -> set[int]:
-        """Return the absent clients without which `window`, or the next one to train, may not commit."""
-        if (window := window or self.windows.get(self._next_to_train)) is None:
-            return set()
-        return self._run.find_required_clients(window.selection.end)
 
     def add_rows(self, result: local.ForwardResult) -> Window | None:
         """Return the window, if it was waiting for `result`."""
@@ -194,14 +187,6 @@ class Pipeline:
         """Open no window until `revise_windows`, because a change of rows has committed."""
         self._has_stale_cursor = True
 
-    def set_silent_clients(self, clients: Collection[int]) -> None:
-        """While one of `clients` owes a weight gradient, no large window trains."""
-        self._awaits_silent_client = any(
-            window.state is WindowState.COLLECTING_GRADIENTS
-            and not window.missing_clients.isdisjoint(clients)
-            for window in self.windows.values()
-        )
-
     def suspend_windows(self, first_window: int) -> None:
         """Until `revise_windows`, no window from `first_window` on trains or updates."""
         self._first_suspended_window = min(self._first_suspended_window, first_window)
@@ -222,8 +207,6 @@ class Pipeline:
                 self._close_window(window)
             elif (clients := window.revise_rows(*selections[index], self._sampler.is_active)) is not None:
                 self.requests.cancel_requests(window, clients)
-        if trained_windows and self._is_training_suspended and self.find_overdue_clients(trained_windows[-1]):
-            self.repeat_training()
         self.remaining_samples = int(self._sampler.get_remaining_counts(self.cursor).sum())
         self._first_suspended_window = sys.maxsize
         self._has_stale_cursor = False
@@ -372,18 +355,11 @@ class Pipeline:
         return window if window and window.state is state and not window.missing_clients else None
 
     def _may_train(self, window: Window) -> bool:
-        """A large window waits for a silent client, whose deferral would void all its weight gradients."""
-        if (
-            self.requests.has_pending_barrier
-            or self._is_training_suspended
-            or self.find_overdue_clients(window)
-        ):
+        if self.requests.has_pending_barrier or self._is_training_suspended:
             return False
         if self._run.is_evaluation_due(window.spec.completed_steps):
             return False
-        if not window.spec.trains_client:
-            return window.stored_rows.is_filled
-        return not (self._awaits_silent_client and window.is_paced)
+        return window.spec.trains_client or window.stored_rows.is_filled
 
     def _get_max_step_count(self, completed_steps: int, remaining_samples: int) -> int:
         """Return the most steps that the window after `completed_steps` can have in this attempt."""

@@ -188,17 +188,12 @@ class RowChanges:
         if isinstance(command, commands.DepartClients):
             for departure in command.departures:
                 self.send_invalidated_range(departure.client)
-        elif isinstance(command, commands.DeferClients):
-            for client in command.clients:  # Its next session begins with an offer to return.
-                self._leader.sessions.abort_session(client, lambda: None)
 
 
 def _list_changed_clients(command: commands.Command) -> Iterable[int]:
     match command:
         case commands.DepartClients():
             return [departure.client for departure in command.departures]
-        case commands.DeferClients():
-            return command.clients
         case commands.DropSamples() | commands.VoidOpening():
             return [command.client]
     return []
