@@ -57,6 +57,11 @@ class FrozenImageTask(ImageTask):
         return super().build_client_model().requires_grad_(False)
 
 
+class EmptyValidationTask(ImageTask):
+    def load_validation_dataset(self, client):
+        return torch.utils.data.Subset(super().load_validation_dataset(client), [])
+
+
 def raise_device_error(*_):
     raise RuntimeError("CUDA error: an illegal memory access was encountered")
 

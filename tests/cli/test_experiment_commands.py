@@ -52,6 +52,7 @@ def add_failing_client(status):
         awaited_count=1,
         timed_out_clients=[],
         remedy="",
+        validation_problems={},
         optional_loss=None,
         **dict.fromkeys(
             ("resumes_at", "blocked_reason", "guarded_loss", "commit_age_s", "trainer_busy_s"), 0

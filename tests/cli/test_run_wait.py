@@ -71,7 +71,10 @@ def test_wait_reports_a_run_that_ended_before_the_next_one_started(capsys):
 def test_wait_fails_once_other_task_code_blocks_the_run(problem, blocked_reason, step_count, is_final):
     status, stopped_status = build_status("01"), build_status("01")
     status.leader = mock.Mock(
-        client_problems={"a": problem}, blocked_reason=blocked_reason, awaited=[api.AwaitedClient("a", 0)]
+        client_problems={"a": problem},
+        blocked_reason=blocked_reason,
+        awaited=[api.AwaitedClient("a", 0)],
+        validation_problems={},
     )
     status.run.committed_steps, status.leader.outage_clients = step_count, []
     stopped_status.run.phase = "stopped"

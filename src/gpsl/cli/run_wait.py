@@ -22,6 +22,7 @@ from gpsl.cli.status import (
     format_epoch_losses,
     format_losses,
     format_progress,
+    format_validation_problems,
     format_validation_skips,
 )
 from gpsl.errors import GpslError
@@ -130,6 +131,7 @@ def follow_run(operator: "Operator", run_id: str, step: int | None, awaits_queue
     unblocked_at = time.monotonic()
     next_progress_at = time.monotonic() + PROGRESS_INTERVAL_S
     reported_skips: dict[str, str] = {}
+    reported_problems: dict[str, str] = {}
     had_queue = awaits_queue
     while True:
         status = call_leader(operator, api.GetStatus(), api.ReplicaStatus)
@@ -144,6 +146,9 @@ def follow_run(operator: "Operator", run_id: str, step: int | None, awaits_queue
             if not (is_current := run.run_id == run_id) and run_id not in status.queued_run_ids:
                 _report_past_run(call_leader(operator, api.ListRuns(), api.RunList).runs, run_id, step)
                 return
+            if leader and leader.validation_problems != reported_problems:
+                reported_problems = leader.validation_problems
+                print_lines(*format_validation_problems(leader), to_stderr=True)
             if is_current and step is not None and run.committed_steps >= step:
                 break
             if is_current and run.phase == "stopped":

@@ -119,6 +119,7 @@ def format_status(
             leader.decoding_clients,
         )
         yield from format_client_problems(leader)
+        yield from format_validation_problems(leader)
     yield from _format_drops(newest.run)
 
 
@@ -182,6 +183,11 @@ def format_delay(leader: "LeaderStatus") -> Iterator[str]:
 def format_client_problems(leader: "LeaderStatus") -> Iterator[str]:
     problems = [f"{name}: {detail}" for name, detail in leader.client_problems.items()]
     yield from _format_items("Client problems", problems)
+
+
+def format_validation_problems(leader: "LeaderStatus") -> Iterator[str]:
+    problems = [f"{name}: {detail}" for name, detail in leader.validation_problems.items()]
+    yield from _format_items("Clients that an evaluation will lack", problems)
 
 
 def describe_loss(loss: "GuardedLoss") -> list[str]:

@@ -68,6 +68,7 @@ from gpsl.client.validation.split_store import SplitStore
 from gpsl.client.validation.upload_checksums import UploadChecksums
 from gpsl.client.validation.upload_recheck import find_changed_upload
 from gpsl.client.validation.validation_pass import ValidationPass
+from gpsl.client.validation_check import ValidationCheck
 from gpsl.client.validation_records import (
     COMPLETE_MARKER_NAME,
     VALIDATION_FILE_PREFIX,
@@ -149,6 +150,7 @@ class ClientWorker:
             recorder.record_samples,
         )
         self._inventory = InventoryTaker(self._epochs)
+        self._validation_check = ValidationCheck(self._source)
         self._syncs_records = syncs_records
         self._records, self._upload_records, self._progress_records, self._validation_records = (
             RecordWriter(
@@ -183,6 +185,11 @@ class ClientWorker:
             inventory = self._inventory.take_inventory(request, max(self.chain.link_count - 1, 0))
         if self._engine.settings.is_evaluation and not inventory.sample_count:
             return replace(inventory, layout=self._validation.get_layout())
+        if not self._engine.settings.is_evaluation:
+            problem = self._validation_check.find_problem(
+                inventory.layout, request.previous_allocation is None
+            )
+            inventory.validation_problem = problem[: wire.MAX_DETAIL_CHARACTERS]
         return inventory
 
     def check_allocation(self, allocation: Allocation) -> None:

@@ -180,6 +180,8 @@ class Inventory(Message, tag="Inventory"):
     """The index in this list of each requested tail candidate, or None if the list lacks the sample."""
     head_candidates: tuple[tuple[Count, Count], ...] = ()
     """See `gpsl.sampling.boundary.list_head_candidates`."""
+    validation_problem: Detail = ""
+    """Why an evaluation could use none of the client's validation samples."""
 
 
 class ActivationRows(Message, tag="ActivationRows"):
@@ -307,6 +309,8 @@ class ValidationReply(Message, tag="ValidationReply"):
     skip_reason: Detail = ""
     sample_keys: bytes = b""
     """One for each row, from `ResultKeys`. Empty if the client's results must not be stored."""
+    has_dataset: bool = False
+    """Whether `load_validation_dataset` has returned a dataset, which may be empty, instead of None."""
 
 
 class Leave(Message, tag="Leave"):

@@ -174,6 +174,8 @@ class LeaderStatus(msgspec.Struct):
     """Names the command that ends a long wait for `awaited`, unless `blocked_reason` does."""
     optional_loss: GuardedLoss | None = None
     """What `gpsl run accept-loss` drops to end that wait before its timeout."""
+    validation_problems: dict[str, str] = {}
+    """By client, why an evaluation could use none of its validation samples."""
 
 
 class ReplicaStatus(Message, tag="ReplicaStatus"):

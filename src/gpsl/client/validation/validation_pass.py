@@ -136,6 +136,7 @@ class ValidationPass:
             had_samples=not total_rows and self._splits.has_listed_validation_samples(request.split_context),
             skipped_count=len(skipped_rows),
             skip_reason=skip_reason,
+            has_dataset=loader is not None,
             sample_keys=b"".join(key_parts) if all(key_parts) else b"",
         )
 

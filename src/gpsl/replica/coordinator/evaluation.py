@@ -105,7 +105,7 @@ class Evaluation:
         self._clients_at_trainer: set[int] = set()
         self._weights: memoryview | None = None
         self._weights_version = checkpoint.weights_version
-        self._is_finishing = False
+        self._is_finishing = self._has_any_dataset = False
         self._requests = ValidationRequests(run, self._layout, len(members), sessions)
         self._reader, self._allows_disk = reader, allows_disk
         self._is_revoked = is_revoked
@@ -215,6 +215,7 @@ class Evaluation:
         self._transfers.record_reply(client)
         self._next_rows[client] += max_rows
         self._total_rows[client] = reply.total_rows
+        self._has_any_dataset |= reply.has_dataset
         self._unreadable_counts[client] += unreadable_count
         if reply.skipped_count:
             self._skipped_counts[client] += reply.skipped_count
@@ -488,12 +489,13 @@ class Evaluation:
     def _describe_empty_result(self, result: RecordEvaluation) -> str:
         if not result.sample_count and (clients := self._select_counts(self._skipped_counts, result)):
             return f"all validation samples are skipped; for one client, {self._skip_reasons[min(clients)]}"
-        if self.is_required:
+        if self.is_required or result.sample_count:
             return ""
         errors = [self._reply_errors[c] for c in result.missing_clients if c in self._reply_errors]
-        return (
-            f"no client had a valid reply; for one, {errors[0]}" if errors and not result.sample_count else ""
-        )
+        if errors:
+            return f"no client had a valid reply; for one, {errors[0]}"
+        is_empty = self._has_any_dataset and not (result.missing_clients or +self._unreadable_counts)
+        return "every client's validation dataset is empty" if is_empty else ""
 
     def _select_counts(self, counts: Counter[int], result: RecordEvaluation) -> dict[int, int]:
         """The count of a client that failed or departed would depend on how far it got."""

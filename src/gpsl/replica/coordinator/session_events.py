@@ -121,6 +121,7 @@ def _may_cause_entry(leader: RunLeader, client: int, event: wire.ClientEvent) ->
 def _handle_client_event(leader: RunLeader, client: int, event: wire.ClientEvent) -> None:
     match event:
         case wire.Inventory():
+            leader.membership.report_validation_problem(client, event.validation_problem)
             leader.admissions.add_inventory(client, event)
             if leader.opener.add_inventory(client, event):
                 if client not in leader.arbiter.get_conflicting_clients():

@@ -41,6 +41,8 @@ class Membership:
         self.timers = ClientTimers(now, run.timers)
         self.problems: dict[int, str] = {}
         """The last problem of each client that has not completed a window since."""
+        self.validation_problems: dict[int, str] = {}
+        """The `validation_problem` of each client's last inventory in this term."""
         clients = list(filter(run.is_present, run.timers.guarded_clients))
         self.guarded_loss: GuardedLoss | None = check_departures(run, clients)
         self.guarded_clients = clients if self.guarded_loss else []
@@ -91,6 +93,13 @@ class Membership:
             logger.warning("client %r cannot serve: %s", self._proposer.proposed.clients[client].name, detail)
         self.problems[client] = detail
         (self.outage_clients.add if is_outage else self.outage_clients.discard)(client)
+
+    def report_validation_problem(self, client: int, detail: str) -> None:
+        if self.validation_problems.pop(client, "") != detail and detail:
+            name = self._proposer.proposed.clients[client].name
+            logger.warning("an evaluation will lack client %r: %s", name, detail)
+        if detail:
+            self.validation_problems[client] = detail
 
     def depart_clients(
         self,

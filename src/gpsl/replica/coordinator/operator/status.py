@@ -135,6 +135,7 @@ def build_leader_status(state: ClusterState, leader: RunLeader, has_validation: 
         speed=leader.speed_meter.estimate_speed(length, max_sample_counts),
         prefetch=_build_prefetch_status(leader, names),
         remedy=describe_remedy(state.run, remedy),
+        validation_problems={names[c]: text for c, text in leader.membership.validation_problems.items()},
         optional_loss=remedy.loss and _merge_losses([remedy.loss], names),
     )
 
