@@ -16,13 +16,15 @@ CONTENT = os.urandom(2**24)
 
 
 def measure_limits(configs, state_bytes, link_settings):
-    """A commit needs the state on the disks of a majority, which share one disk here."""
-    follower_count, part_count = len(configs) // 2, max(state_bytes // len(CONTENT), 1)
+    """The state leaves the leader once, over a stream to each follower. A majority writes it, to one disk."""
+    stream_count = len(configs) - 1
+    stream_parts = max(state_bytes // len(CONTENT) // stream_count, 1)
+    part_count = stream_count * stream_parts
     scale = state_bytes / (part_count * len(CONTENT))
     directory = Path(configs[0].directory).parent.parent
-    paths = [directory / f"limit-{index}" for index in range((1 + follower_count) * part_count)]
+    paths = [directory / f"limit-{index}" for index in range((1 + len(configs) // 2) * part_count)]
     durations_s = {
-        "tls_s": _measure_streams(configs[0].bundle_directory, follower_count, part_count, link_settings),
+        "tls_s": _measure_streams(configs[0].bundle_directory, stream_count, stream_parts, link_settings),
         "hash_s": _measure_jobs(hashlib.sha256, [CONTENT] * part_count),
         "write_s": _measure_jobs(_write_file, paths),
     }

@@ -6,7 +6,7 @@ from random import Random
 
 import pytest
 
-from gpsl.consensus.interface import Propose, ReportHealth
+from gpsl.consensus.interface import Propose
 from gpsl.consensus.messages import BlobChunk
 from gpsl.errors import GpslError
 from gpsl.storage.blobs import BLOB_DIRECTORY, list_blobs, load_blob
@@ -15,9 +15,10 @@ from tests.simulations.consensus.cluster import SMALL_LIMITS
 from tests.simulations.consensus.scenario import Scenario
 
 BLOB_BYTES = 1000
-LIMITS = replace(
-    SMALL_LIMITS, batch_bytes=500, chunk_bytes=100, stage_bytes=200, priority_bytes=500, early_blob_lifetime=5
+DIRECT_LIMITS = replace(
+    SMALL_LIMITS, batch_bytes=100, chunk_bytes=100, stage_bytes=200, early_blob_lifetime=5
 )
+LIMITS = replace(DIRECT_LIMITS, relayed_sizes=range(500, 2000))
 
 
 def build_state(seed, blob_count=4):
@@ -31,6 +32,7 @@ class MeteredScenario(Scenario):
     def __init__(self, replica_count, limits=LIMITS):
         super().__init__(replica_count, limits=limits)
         self.received_bytes = defaultdict(Counter)
+        self.sent_bytes = Counter()
         self.rates = {}
         """In bytes per election timeout, by sender id or by pair of sender and receiver."""
         self.should_drop = lambda sender_id, receiver_id, message: False
@@ -46,6 +48,7 @@ class MeteredScenario(Scenario):
             return True
         if isinstance(message, BlobChunk):
             self.received_bytes[receiver_id][message.digest] += len(message.data)
+            self.sent_bytes[sender_id] += len(message.data)
             times, link = self._idle_times, (sender_id, receiver_id)
             for key in filter(self.rates.get, (sender_id, link)):
                 times[key] = max(times[key], self.scheduler.now) + len(message.data) / self.rates[key]
@@ -89,7 +92,7 @@ def test_abandoned_early_blobs_are_deleted_and_can_still_be_proposed():
 
 
 def test_partial_blob_of_a_former_leader_is_deleted():
-    cluster = MeteredScenario(3)
+    cluster = MeteredScenario(3, DIRECT_LIMITS)
     cluster.should_drop = lambda _, __, message: isinstance(message, BlobChunk) and message.offset >= 500
     cluster.nodes[0].process.application.replicate_blobs(build_state(0, 1))
     cluster.run_for(0.5)
@@ -129,11 +132,11 @@ def test_the_leader_does_not_read_its_own_blobs_back_for_a_slower_follower(monke
     for number in range(3):
         digests = cluster.commit(b"%d" % number, build_state(number), digests)
     cluster.wait_until(lambda: b"2" in cluster.get_payloads(2))
-    assert not cluster.get_replica(0).raft.leader._contents
+    assert not cluster.get_replica(0).raft.leader._blobs
 
 
 def test_a_lost_chunk_costs_only_its_blob():
-    cluster, state = MeteredScenario(3), build_state(0)
+    cluster, state = MeteredScenario(3, DIRECT_LIMITS), build_state(0)
     lost_chunks = []
 
     def drop_one_chunk(_, receiver_id, message):
@@ -149,7 +152,7 @@ def test_a_lost_chunk_costs_only_its_blob():
 
 
 def test_a_new_leader_sends_only_the_blobs_that_a_follower_lacks():
-    cluster, state = MeteredScenario(5), build_state(0)
+    cluster, state = MeteredScenario(5, DIRECT_LIMITS), build_state(0)
     last_digest = build_blobs(state)[-1][0]
     cluster.should_drop = lambda sender_id, receiver_id, message: (
         sender_id == 0
@@ -167,7 +170,7 @@ def test_a_new_leader_sends_only_the_blobs_that_a_follower_lacks():
 
 
 def test_a_new_leader_is_ready_before_its_follower_has_the_last_committed_state():
-    cluster = MeteredScenario(3)
+    cluster = MeteredScenario(3, DIRECT_LIMITS)
     cluster.should_drop = lambda _, receiver_id, message: receiver_id == 2 and isinstance(message, BlobChunk)
     cluster.drop_messages(lambda *route: route[:2] == (0, 2) or cluster._meter_message(*route))
     digests = cluster.commit(b"first", build_state(0))
@@ -184,43 +187,60 @@ def test_a_new_leader_is_ready_before_its_follower_has_the_last_committed_state(
 @pytest.mark.parametrize("is_wiped", [False, True])
 def test_a_slow_follower_skips_superseded_states_and_keeps_completing_others(is_wiped):
     cluster, digests = MeteredScenario(3), []
-    cluster.rates[0, 2] = 1500
+    cluster.rates[0, 2] = cluster.rates[1, 2] = 750
     if is_wiped:
         cluster.wipe_and_restart(2)
     for number in range(60):
         digests = cluster.commit(b"%d" % number, build_state(number), digests)
         cluster.run_for(0.2)
     assert cluster.get_status(2).role == "follower"
-    assert len(cluster.get_payloads(2)) > 35
+    assert len(cluster.get_payloads(2)) > 30
     assert len(cluster.received_bytes[2]) < len(cluster.received_bytes[1]) / 4
-    cluster.wait_until(lambda: len(cluster.get_payloads(2)) == 60, 3 * 4 * BLOB_BYTES / 1500)
+    cluster.wait_until(lambda: len(cluster.get_payloads(2)) == 60, 3 * 4 * BLOB_BYTES / 750)
     cluster.check_disks()
 
 
 @pytest.mark.parametrize("replica_count", [3, 5])
-def test_the_copies_of_a_quorum_come_first_on_the_leaders_link(replica_count):
-    cluster = MeteredScenario(replica_count)
-    cluster.rates[0] = 4000
-    min_duration = replica_count // 2 * 40 * BLOB_BYTES / cluster.rates[0]
-    assert cluster.measure_commit(b"entry", build_state(0, 40)) < 1.35 * min_duration
+def test_a_state_crosses_each_replicas_link_once(replica_count):
+    cluster, state_bytes = MeteredScenario(replica_count), 40 * BLOB_BYTES
+    cluster.rates = dict.fromkeys(range(replica_count), 4000)
+    assert cluster.measure_commit(b"entry", build_state(0, 40)) < 1.2 * state_bytes / 4000
+    cluster.run_for(1.5)
+    assert all(cluster.get_payloads(index) for index in range(replica_count))
+    assert cluster.sent_bytes[0] == max(cluster.sent_bytes.values()) == state_bytes
+    assert {counts.total() for counts in cluster.received_bytes.values()} == {state_bytes}
+
+
+@pytest.mark.parametrize(
+    "slow_links",
+    [[(0, 1)], [(0, 2)], [(1, 2)], [(1, 2), (2, 1)], [(0, 2), (1, 2), (2, 1)]],
+    ids=str,
+)
+def test_slow_links_cost_less_than_a_second_copy(slow_links):
+    cluster = MeteredScenario(3)
+    cluster.rates = {0: 4000} | dict.fromkeys(slow_links, 100)
+    assert cluster.measure_commit(b"entry", build_state(0, 40)) < 2.5 * 40 * BLOB_BYTES / 4000
+    cluster.rates = {}
     cluster.wait_for_payloads([b"entry"])
 
 
-@pytest.mark.parametrize("slow_id", [1, 2])
-def test_a_follower_with_a_slow_link_does_not_hold_back_a_fast_one(slow_id):
-    cluster = MeteredScenario(3)
-    cluster.rates = {(0, slow_id): 400, (0, 3 - slow_id): 4000}
-    assert cluster.measure_commit(b"entry", build_state(0, 40)) < 1.35 * 40 * BLOB_BYTES / 4000
+@pytest.mark.parametrize("replica_count", [3, 5])
+def test_the_death_of_a_relay_costs_only_the_blobs_that_it_had(replica_count):
+    cluster = MeteredScenario(replica_count)
+    cluster.rates = dict.fromkeys(range(replica_count), 4000)
+    cluster.scheduler.schedule(4, cluster.nodes[1].kill)
+    assert cluster.measure_commit(b"entry", build_state(0, 40)) < 1.8 * 40 * BLOB_BYTES / 4000
+    assert len(cluster.checker.leader_names) == 1
 
 
-@pytest.mark.parametrize("preferred_id", [1, 2])
-def test_the_follower_with_the_highest_election_priority_gets_a_state_first(preferred_id):
+def test_a_follower_does_not_keep_blobs_for_a_dead_one():
     cluster = MeteredScenario(3)
-    cluster.rates[0] = 4000
-    cluster.nodes[preferred_id].process.send_message(ReportHealth(True, election_priority=1))
-    cluster.run_for(0.5)
-    cluster.commit(b"entry", build_state(0, 40))
-    assert cluster.received_bytes[preferred_id].total() > 2 * cluster.received_bytes[3 - preferred_id].total()
+    can_send_data = cluster.network.can_send_data
+    cluster.network.can_send_data = lambda *link: link != (1, 2) and can_send_data(*link)
+    cluster.commit(b"entry", build_state(0))
+    assert cluster.get_replica(1)._outboxes[2].items
+    cluster.run_for(60)
+    assert not cluster.get_replica(1)._outboxes[2].items
 
 
 def test_a_follower_with_a_hung_disk_holds_a_bounded_number_of_blobs():
@@ -228,7 +248,9 @@ def test_a_follower_with_a_hung_disk_holds_a_bounded_number_of_blobs():
     cluster.nodes[2].draw_disk_delay = lambda: 1000
     for number in range(5):
         digests = cluster.commit(b"%d" % number, build_state(number, 10), digests)
-    assert cluster.received_bytes[2].total() < 5 * BLOB_BYTES
+    assert cluster.received_bytes[2].total() < (3 + 2 + 1) * BLOB_BYTES, (
+        "the limit, and a blob of each sender"
+    )
 
 
 @pytest.mark.parametrize("replica_count", [3, 5])
@@ -240,12 +262,3 @@ def test_content_that_does_not_match_its_digest_is_never_committed(replica_count
     cluster.wait_until(lambda: cluster.get_leader() and cluster.get_leader().process.status.term > term, 100)
     cluster.commit(b"intact", build_state(1))
     cluster.wait_for_payloads([b"intact"])
-
-
-def test_the_fastest_follower_gets_an_entry_only_when_a_quorum_has_nearly_all_its_blobs():
-    cluster = MeteredScenario(5)
-    cluster.rates = {(0, 1): 8000, (0, 2): 2000, (0, 3): 1000, (0, 4): 1000}
-    cluster.propose(0, b"entry", build_state(0, 20))
-    last_index = cluster.get_replica(1).log.last_index
-    cluster.wait_until(lambda: cluster.get_replica(1).log.last_index > last_index)
-    assert cluster.received_bytes[2].total() >= 20 * BLOB_BYTES - LIMITS.priority_bytes

@@ -13,10 +13,11 @@ import msgspec
 import pytest
 import uvloop
 
+from gpsl.consensus.environment import Limits
 from gpsl.consensus.log_segments import read_entries
 from gpsl.consensus.process import serve_consensus
 from gpsl.errors import GpslError
-from gpsl.storage.blobs import read_blob
+from gpsl.storage.blobs import get_blob_path, read_blob
 from gpsl.storage.files import lock_directory
 from tests.consensus.processes import ProcessCluster, build_configs
 
@@ -155,3 +156,26 @@ def test_a_busy_port_or_a_locked_directory_is_a_named_error(tmp_path):
 def test_the_process_imports_neither_torch_nor_numpy():
     code = "import sys, gpsl.consensus.process; sys.exit(bool({'torch', 'numpy'} & set(sys.modules)))"
     assert subprocess.run([sys.executable, "-c", code]).returncode == 0
+
+
+def test_a_state_of_relayed_blobs_reaches_every_disk_while_a_follower_is_paused(tmp_path):
+    contents = [os.urandom(Limits.relayed_sizes.start) for _ in range(8)]
+
+    async def run_cluster():
+        async with ProcessCluster(build_configs(tmp_path, 3, election_timeout_ms=1000)) as cluster:
+            leader = await cluster.wait_for_leader()
+            follower = next(replica for replica in cluster.replicas if replica is not leader)
+            digests = leader.propose(b"relayed", contents[:4])
+            await cluster.wait_until(lambda: all(replica.get_payloads() for replica in cluster.replicas))
+            follower.process.send_signal(signal.SIGSTOP)
+            digests += leader.propose(b"paused", contents[4:])
+            await cluster.wait_until(lambda: b"paused" in leader.get_payloads())
+            follower.process.send_signal(signal.SIGCONT)
+            await cluster.wait_until(lambda: b"paused" in follower.get_payloads())
+            paths = [Path(r.config.directory, get_blob_path(d)) for r in cluster.replicas for d in digests]
+            async with asyncio.timeout(120):
+                while not all(map(Path.exists, paths)):
+                    await asyncio.sleep(0.05)
+            assert [path.read_bytes() for path in paths] == contents * 3
+
+    uvloop.run(run_cluster())

@@ -40,8 +40,9 @@ class Limits:
     """Per follower: payloads and small blobs that are sent, but not yet durable. One batch may exceed it."""
     unwritten_bytes: int = 128 * 2**20
     """A replica stops reading blobs from the network while complete ones of this size await its disk."""
-    priority_bytes: int = 8 * 2**20
-    """While a follower of the fastest quorum awaits more than this, the others are throttled."""
+    relayed_sizes: range = range(4 * 2**20, 64 * 2**20)
+    """The leader sends a blob of such a size to one follower, which relays it to the others once it has all
+    of it. A smaller one is not worth the further hop."""
     cache_entries: int = 2048
     cache_bytes: int = 16 * 2**20
     early_blob_lifetime: int = 75

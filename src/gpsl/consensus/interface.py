@@ -82,7 +82,7 @@ class ReportHealth(Message):
     """Set if the replicas hold data outside the log. A leader then ends the phase "leaving" only of the
     `ReplicaSet` with this version."""
     election_priority: int = 0
-    """Of the ready followers, those with the highest value get blobs first, and campaign first."""
+    """Of the ready followers, those with the highest value campaign first."""
 
 
 class TransferLeadership(Message):

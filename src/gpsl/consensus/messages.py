@@ -79,6 +79,8 @@ class Append(TermMessage):
     commit_index: int
     summary: LogSummary | None = None
     """In place of `entries`: the committed log up to a far later index. See `recovery.backfill`."""
+    relayed_blobs: tuple[bytes, ...] = ()
+    """The entries' blobs that may still be on their way from other followers. See `blobs.relay`."""
 
 
 class AppendReply(TermMessage):
@@ -195,6 +197,8 @@ class BlobChunk(Message):
     total_bytes: int
     offset: int
     data: memoryview
+    relay_ids: tuple[int, ...] = ()
+    """The replicas to which the receiver sends the blob on."""
 
 
 class ApplicationPayload(Message):

@@ -10,7 +10,7 @@ in its keepalives, since it may be the only source of that set.
 import asyncio
 import logging
 import ssl
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Callable
 from typing import Any
 
@@ -35,6 +35,7 @@ PROTOCOL_VERSION = 7
 MAX_PEER_FRAME_BYTES = 2 * MAX_PAYLOAD_BYTES
 MAX_CONTROL_BACKLOG_BYTES = 2**20
 DATA_BYTES_PER_ITERATION = 2**20
+"""For each peer."""
 MIN_CONNECT_TIMEOUT_S = 1.0
 MAX_RECENT_REFUSALS = 36
 # In election timeouts:
@@ -92,7 +93,7 @@ class PeerNetwork:
         self._peer_ids: dict[Connection, int] = {}
         self._blob_sources: set[Connection] = set()
         self._is_receiving_blobs = True
-        self._iteration_bytes = 0
+        self._iteration_bytes: Counter[int] = Counter()
         self._recent_refusals: deque[str] = deque(maxlen=MAX_RECENT_REFUSALS)
         self._servers: list[ConnectionAcceptor] = []
         self._dialers: dict[int, list[asyncio.Task[None]]] = {}
@@ -146,20 +147,20 @@ class PeerNetwork:
         return (
             connection is not None
             and connection.can_send()
-            and self._iteration_bytes < DATA_BYTES_PER_ITERATION
+            and self._iteration_bytes[peer_id] < DATA_BYTES_PER_ITERATION
         )
 
     def send_data(self, peer_id: int, message: PeerMessage) -> None:
         # The budget returns control to the event loop, and so to heartbeats, during a long transfer.
-        if self._iteration_bytes == 0:
+        if not self._iteration_bytes:
             self._loop.call_soon(self._renew_budget)
         frame = encode_frames(message)
-        self._iteration_bytes += len(frame)
+        self._iteration_bytes[peer_id] += len(frame)
         self._data[peer_id].send_frames(frame)
 
     def _renew_budget(self) -> None:
-        was_exhausted = self._iteration_bytes >= DATA_BYTES_PER_ITERATION
-        self._iteration_bytes = 0
+        was_exhausted = max(self._iteration_bytes.values()) >= DATA_BYTES_PER_ITERATION
+        self._iteration_bytes.clear()
         if was_exhausted:
             self._on_writable()
 

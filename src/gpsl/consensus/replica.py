@@ -8,6 +8,7 @@ import logging
 from functools import partial
 from random import Random
 
+from gpsl.consensus.blobs.relay import HeldAppends
 from gpsl.consensus.blobs.transfer import BlobReceiver, Outbox
 from gpsl.consensus.commit_recorder import CommitRecorder
 from gpsl.consensus.disk_queue import DiskQueue
@@ -35,6 +36,7 @@ from gpsl.consensus.interface import (
 )
 from gpsl.consensus.log import ReplicatedLog
 from gpsl.consensus.messages import (
+    Append,
     ApplicationPayload,
     BlobChunk,
     BlobRequest,
@@ -67,7 +69,7 @@ MAINTENANCE_INTERVAL = 1.0
 WRITE_STALL_TIMEOUT = 25.0
 INCOMPLETE_ENTRY_TIMEOUT = 8.0
 UNWRITTEN_ENTRY_TIMEOUT = 25.0
-PARTIAL_BLOB_TIMEOUT = 25.0
+STALLED_TRANSFER_TIMEOUT = 25.0
 
 
 class Replica:
@@ -91,7 +93,8 @@ class Replica:
         """For each peer: the replicas of the log's sets, and later ones that have sent a message."""
         self._replica_sets: tuple[ReplicaSet, ReplicaSet] | None = None
         self._reported_version = 0
-        self._receiver = BlobReceiver(network, self.log, self.clock)
+        self._receiver = BlobReceiver(network, self.log, self._outboxes, self.clock)
+        self._held_appends = HeldAppends(self.log, self.clock)
         self._repair_server = RepairServer(file_system, disk, network, limits)
         self._content_check = ContentCheck(self.log, state.payload_checksums, file_system, disk)
         self._backfill = Backfill(self.log, self._outboxes.keys(), network, self.clock)
@@ -113,7 +116,7 @@ class Replica:
         self._maintenance_timer = PeriodicTimer(self.clock, MAINTENANCE_INTERVAL)
         self._scrub_timer = PeriodicTimer(self.clock, limits.scrub_interval)
         self._blob_timer = PeriodicTimer(self.clock, limits.blob_verification_interval)
-        self._partial_blob_timer = PeriodicTimer(self.clock, PARTIAL_BLOB_TIMEOUT)
+        self._transfer_timer = PeriodicTimer(self.clock, STALLED_TRANSFER_TIMEOUT)
         self._complete_log_time = self._writable_time = 0.0
         self._log_requests: dict[int, int] = {}
         self._is_repair_requested = self._has_skipped_entries = False
@@ -146,8 +149,10 @@ class Replica:
             self.log.scrub_batch()
         if self._blob_timer.poll_expiry():
             self.log.blobs.verify_next_blobs()
-        if self._partial_blob_timer.poll_expiry():
+        if self._transfer_timer.poll_expiry():
             self._receiver.discard_stalled_blobs()
+            for outbox in self._outboxes.values():
+                outbox.clear_stalled_items()
 
     def can_receive_blobs(self) -> bool:
         """A replica whose disk fails receives them too, and discards them."""
@@ -167,6 +172,12 @@ class Replica:
         return self._watchdog.is_hung and all(map(self._network.can_send_data, peer_ids))
 
     def handle_peer_message(self, peer_id: int, message: PeerMessage) -> None:
+        if isinstance(message, Append) and (message.relayed_blobs or self._held_appends.items):
+            self._held_appends.items.append((peer_id, message, self.clock.now))
+        else:
+            self._dispatch_message(peer_id, message)
+
+    def _dispatch_message(self, peer_id: int, message: PeerMessage) -> None:
         if peer_id not in self._outboxes:
             if self.committed_replicas.is_removed(peer_id):
                 return
@@ -213,7 +224,7 @@ class Replica:
                 leader.append_entry(message.payload, message.added_blobs, message.released_blobs)
             case ReplicateBlobs() if leader is not None and message.term == leader.term:
                 for digest, content in message.blobs:
-                    leader.replicate_early(digest, content)
+                    leader.add_blob(digest, content, None)
             case TransferLeadership() if leader is not None and message.term == leader.term:
                 leader.begin_transfer(message.successor_id, message.reason)
             case ProposeReplicas() if leader is not None:
@@ -243,6 +254,9 @@ class Replica:
                 self.raft.recovery.is_overridden = True
 
     def process_changes(self) -> None:
+        if self._held_appends.items:
+            for item in self._held_appends.take_ready_items(self.raft.term, self._receiver.relay_duration):
+                self._dispatch_message(*item)
         self._update_peers()
         if self.raft.recovery is not None:
             self._recovered_index = self.log.last_index

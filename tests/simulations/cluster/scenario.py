@@ -108,7 +108,7 @@ def _draw_candidate(random, min_window_count, max_window_count):
         limits=Limits(
             batch_entries=random.choice([2, 8, 16]),
             cache_entries=random.choice([0, 8, 64]),
-            priority_bytes=random.choice([0, 10_000]),
+            relayed_sizes=range(random.choice([0, 10_000]), 10_000),
             scrub_interval=1.0,
             pack_count=random.choice([0, 2, 64, 64]),
             pack_lifetime=random.choice([0, 2, 8]),

@@ -59,7 +59,7 @@ def run_seed(
         chunk_bytes=random.choice([40, 1000]),
         in_flight_bytes=random.choice([2000, 100_000]),
         cache_entries=random.choice([0, 8, 64]),
-        priority_bytes=random.choice([0, 10_000]),
+        relayed_sizes=range(random.choice([20, 10_000]), 10_000),
         scrub_interval=1.0,
         pack_bytes=random.choice([0, 60, 1000, 1000]),
         pack_count=random.choice([2, 8, 64]),

@@ -1,11 +1,10 @@
 """The data channel: entries and chunked blobs out, blobs in, and requests for missing blobs."""
 
-import math
 from collections import deque
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from functools import partial
-from itertools import islice
+from itertools import islice, starmap
 
 from gpsl.consensus.environment import Clock, Network
 from gpsl.consensus.log import ReplicatedLog
@@ -24,6 +23,7 @@ class _OutgoingBlob:
     digest: bytes
     entry_index: int | None
     unsent_bytes: int
+    relay_ids: tuple[int, ...]
     is_read_started: bool = False
     chunks: Iterator[BlobChunk] | None = None
 
@@ -31,6 +31,7 @@ class _OutgoingBlob:
 @dataclass
 class _IncomingBlob:
     digest: bytes
+    start_time: float
     chunks: list[Buffer] = field(default_factory=list)
     received_bytes: int = 0
     staged_bytes: int = 0
@@ -46,21 +47,32 @@ class Outbox:
         self._network = network
         self._log = log
         self.items: deque[_OutgoingBlob | Append | LogReply] = deque()
-        self.unsent_bytes = self.sent_bytes = 0
+        self.unsent_bytes = 0
         """Of blobs."""
-        self.max_sent_bytes = math.inf
-        """While `sent_bytes` has reached this, the items behind a blob wait, even if all of it has left."""
+        self._is_stalled = False
 
     def clear_items(self) -> None:
         self.items.clear()
-        self.unsent_bytes, self.max_sent_bytes = 0, math.inf
+        self.unsent_bytes = 0
 
-    def push_blob(self, digest: bytes, entry_index: int | None, content: Buffer | None = None) -> None:
-        """Without `content`, the blob is read when its turn comes, and skipped if it is absent by then."""
-        blob = _OutgoingBlob(digest, entry_index, self._log.blobs.get_size(digest))
-        if content is not None:
+    def clear_stalled_items(self) -> None:
+        """Clear the items if none has left since the last call, so that a dead peer holds no memory."""
+        if self._is_stalled:
+            self.clear_items()
+        self._is_stalled = bool(self.items)
+
+    def push_blob(
+        self,
+        digest: bytes,
+        entry_index: int | None,
+        buffers: Sequence[Buffer] | None = None,
+        relay_ids: tuple[int, ...] = (),
+    ) -> None:
+        """Without `buffers`, the blob is read when its turn comes, and skipped if it is absent by then."""
+        blob = _OutgoingBlob(digest, entry_index, self._log.blobs.get_size(digest), relay_ids)
+        if buffers is not None:
             blob.is_read_started = True
-            self._finish_read(blob, [content])
+            self._finish_read(blob, buffers)
         self.items.append(blob)
         self.unsent_bytes += blob.unsent_bytes
 
@@ -80,19 +92,18 @@ class Outbox:
 
     def send_items(self) -> None:
         while self.items and self._network.can_send_data(self._peer_id):
-            item = self.items[0]
+            item, self._is_stalled = self.items[0], False
             if not isinstance(item, _OutgoingBlob):
                 self._network.send_data(self._peer_id, item)
                 self.items.popleft()
                 continue
             self._start_reads()
-            if item.chunks is None or self.sent_bytes >= self.max_sent_bytes:
+            if item.chunks is None:
                 return
             if (chunk := next(item.chunks, None)) is not None:
                 self._network.send_data(self._peer_id, chunk)
                 item.unsent_bytes -= len(chunk.data)
                 self.unsent_bytes -= len(chunk.data)
-                self.sent_bytes += len(chunk.data)
             else:
                 self.unsent_bytes -= item.unsent_bytes
                 self.items.popleft()
@@ -104,25 +115,26 @@ class Outbox:
                 self._log.blobs.read_blob(item.digest, partial(self._finish_read, item))
 
     def _finish_read(self, blob: _OutgoingBlob, buffers: Sequence[Buffer] | None) -> None:
-        chunk_bytes = self._log.limits.chunk_bytes
-        blob.chunks = _split_blob(blob.digest, blob.entry_index, buffers or (), chunk_bytes)
+        total_bytes, chunk_bytes = sum(map(len, buffers or ())), self._log.limits.chunk_bytes
+        build_chunk = partial(BlobChunk, blob.digest, blob.entry_index, total_bytes, relay_ids=blob.relay_ids)
+        blob.chunks = starmap(build_chunk, _split_buffers(buffers or (), chunk_bytes))
 
 
-def _split_blob(
-    digest: bytes, index: int | None, buffers: Sequence[Buffer], chunk_bytes: int
-) -> Iterator[BlobChunk]:
-    total_bytes, offset = sum(map(len, buffers)), 0
+def _split_buffers(buffers: Sequence[Buffer], chunk_bytes: int) -> Iterator[tuple[int, memoryview]]:
+    offset = 0
     for buffer in buffers:
-        view = memoryview(buffer)
-        for start in range(0, max(len(view), 1), chunk_bytes):
-            yield BlobChunk(digest, index, total_bytes, offset + start, view[start : start + chunk_bytes])
-        offset += len(view)
+        for start in range(0, max(len(buffer), 1), chunk_bytes):
+            yield offset + start, memoryview(buffer)[start : start + chunk_bytes]
+        offset += len(buffer)
 
 
 class BlobReceiver:
     """Assembles one blob at a time from each peer, and requests the missing blobs from one peer at a time."""
 
-    def __init__(self, network: Network, log: ReplicatedLog, clock: Clock) -> None:
+    def __init__(
+        self, network: Network, log: ReplicatedLog, outboxes: Mapping[int, Outbox], clock: Clock
+    ) -> None:
+        self._outboxes = outboxes
         self._network = network
         self._log = log
         self._clock = clock
@@ -131,6 +143,8 @@ class BlobReceiver:
         self._leader_id: int | None = None
         self._request_deadlines: dict[bytes, float] = {}
         self._partial_blobs: dict[int, _IncomingBlob] = {}
+        self.relay_duration = 0.0
+        """The time that the last blob to relay took to arrive."""
         self.lacking_peers: dict[bytes, set[int]] = {}
         """For each missing blob, the peers that have answered that they lack it too."""
 
@@ -148,7 +162,7 @@ class BlobReceiver:
             self._request_deadlines[chunk.digest] = self._clock.now + BLOB_REQUEST_TIMEOUT
         if chunk.offset == 0:
             self.discard_partial_blob(peer_id)
-            self._partial_blobs[peer_id] = _IncomingBlob(chunk.digest)
+            self._partial_blobs[peer_id] = _IncomingBlob(chunk.digest, self._clock.now)
         blob = self._partial_blobs.get(peer_id)
         if blob is None or (blob.digest, blob.received_bytes) != (chunk.digest, chunk.offset):
             return
@@ -158,6 +172,10 @@ class BlobReceiver:
         if blob.received_bytes == chunk.total_bytes:
             del self._partial_blobs[peer_id]
             self._log.blobs.write_blob(chunk.digest, blob.chunks, chunk.entry_index, blob.staged)
+            for outbox in filter(None, map(self._outboxes.get, chunk.relay_ids)):
+                self.relay_duration = self._clock.now - blob.start_time
+                has_memory = outbox.unsent_bytes < self._log.limits.unwritten_bytes / 2
+                outbox.push_blob(chunk.digest, chunk.entry_index, blob.chunks if has_memory else None)
         elif (
             blob.received_bytes >= blob.staged_bytes + self._log.limits.stage_bytes
             and chunk.digest not in self._log.blobs

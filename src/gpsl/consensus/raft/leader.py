@@ -10,7 +10,7 @@ from gpsl.consensus.environment import Clock, Network, PeriodicTimer
 from gpsl.consensus.interface import Entry, TermId
 from gpsl.consensus.log import ReplicatedLog
 from gpsl.consensus.messages import AppendRejection, AppendReply, Heartbeat
-from gpsl.consensus.raft.progress import Progress, throttle_slower_followers
+from gpsl.consensus.raft.progress import Progress, ProposedBlob
 from gpsl.consensus.raft.replica_change import ChangeGate
 from gpsl.consensus.replica_set import ReplicaSet
 from gpsl.errors import GpslError
@@ -70,9 +70,9 @@ class Leader:
         self._clock = clock
         self._heartbeat_timer = PeriodicTimer(clock, Clock.HEARTBEAT_INTERVAL)
         self._change_gate = ChangeGate(log, clock)
-        self._contents: dict[bytes, Buffer] = {}
-        """The application's blobs that a follower may still be sent, so that they are not read back."""
-        self._tick_time = clock.now
+        self._blobs: dict[bytes, ProposedBlob] = {}
+        self._unassigned_blobs: deque[bytes] = deque()
+        """The relayed blobs that no follower has been sent yet."""
         self.followers: dict[int, Progress] = {}
         self.update_followers()
         self.transfer: Transfer | None = None
@@ -87,7 +87,7 @@ class Leader:
         """Call this when the outboxes have changed. Learners and leaving replicas are followers too."""
         self.followers = {
             peer: self.followers.get(peer)
-            or Progress(self.term, self._log, outbox, self._contents, self._clock.now)
+            or Progress(peer, self.term, self._log, outbox, self._blobs, self._clock.now)
             for peer, outbox in self._outboxes.items()
         }
 
@@ -100,19 +100,29 @@ class Leader:
         index = self._log.last_index + 1
         for digest, content in added_blobs:
             if content is not None:
-                self._write_blob(digest, content, index)
-            elif not self._log.blobs.is_needed(digest) and digest not in self._contents:
+                self.add_blob(digest, content, index)
+            elif not self._log.blobs.is_needed(digest) and digest not in self._blobs:
                 raise GpslError(f"entry {index} adds blob {digest.hex()}, which has no content or reference")
         digests = tuple(digest for digest, _ in added_blobs)
         entry = Entry(self.term, index, payload, digests, tuple(released_blobs), term_nonce=self._term_nonce)
         self._log.append_entry(entry)
         return index
 
-    def replicate_early(self, digest: bytes, content: Buffer) -> None:
-        if digest not in self._log.blobs:
-            self._write_blob(digest, content, None)
-            for peer_id in self._list_responsive_followers():
-                self.followers[peer_id].push_early_blob(digest)
+    def add_blob(self, digest: bytes, content: Buffer, entry_index: int | None) -> None:
+        """Write a blob, and start to send it if it is relayed or has no entry yet."""
+        is_new = digest not in self._blobs and not self._log.blobs.is_needed(digest)
+        self._log.blobs.write_blob(digest, [content], entry_index, is_verified=True)
+        if not is_new:
+            return
+        is_large = len(content) in self._log.limits.relayed_sizes
+        receivers = self._get_receivers() if is_large or entry_index is None else {}
+        recipient_ids = {peer_id for peer_id, progress in receivers.items() if progress.is_current()}
+        self._blobs[digest] = ProposedBlob(content, recipient_ids, is_large and len(recipient_ids) > 1)
+        if self._blobs[digest].is_relayed:
+            self._unassigned_blobs.append(digest)
+        else:
+            for peer_id in recipient_ids:
+                self._outboxes[peer_id].push_blob(digest, entry_index, [content])
 
     def append_replicas(self, replicas: ReplicaSet) -> None:
         if self._can_change_replicas() and replicas.version == self._log.replicas.version + 1:
@@ -194,26 +204,16 @@ class Leader:
             read_id, _ = self._reads.popleft()
         return read_id
 
-    def schedule_blobs(self) -> None:
-        """Call this on every tick."""
-        log, receivers = self._log, self._list_receivers()
-        min_index = min((progress.pushed_index for progress in receivers), default=log.last_index)
-        for digest in list(self._contents):
+    def release_contents(self) -> None:
+        """Call this on every tick. A follower that is silent or cannot write keeps no blob in memory."""
+        log, receivers = self._log, self._get_receivers()
+        min_index = min((progress.pushed_index for progress in receivers.values()), default=log.last_index)
+        for digest in list(self._blobs):
             if log.blobs.first_indices.get(digest, 0) <= min_index and not log.blobs.is_early(digest):
-                del self._contents[digest]
-        elapsed_time, self._tick_time = self._clock.now - self._tick_time, self._clock.now
-        for progress in self.followers.values():
-            if progress.outbox.unsent_bytes and progress not in receivers:
-                progress.restart_stream(log.last_index)  # Its queue would keep a state in memory.
-            progress.measure_rate(elapsed_time)
-        voters = {
-            peer: self.followers[peer]
-            for peer in self._list_responsive_followers()
-            if log.replicas.is_voter(peer) and self.followers[peer] in receivers
-        }
-        throttle_slower_followers(
-            voters, lambda ids: log.replicas.is_quorum([self._replica_id, *ids]), log.limits.priority_bytes
-        )
+                del self._blobs[digest]
+        for peer_id, progress in self.followers.items():
+            if progress.outbox.unsent_bytes and peer_id not in receivers:
+                progress.restart_stream(log.last_index)
 
     def send_heartbeats(self) -> None:
         if self._heartbeat_timer.poll_expiry():
@@ -225,10 +225,26 @@ class Leader:
         log = self._log
         if log.commit_index < log.last_index:
             self._commit_index(log.replicas.find_quorum_value(self._get_counted_index))
+        if self._unassigned_blobs:
+            self._assign_blobs()
         for peer_id, progress in self.followers.items():
             if progress.is_far_behind() and self._has_other_holders(peer_id, log.stable_index):
                 progress.send_summary()
-            progress.send_entries()
+            progress.send_entries(self._unassigned_blobs)
+
+    def _assign_blobs(self) -> None:
+        """Send each relayed blob to the next idle follower, so that a slow one relays few."""
+        receivers = self._get_receivers()
+        while self._unassigned_blobs:
+            blob = self._blobs.get(digest := self._unassigned_blobs[0])
+            if blob and (peer_ids := sorted(blob.recipient_ids & receivers.keys())):
+                peer_id = min(peer_ids, key=lambda peer_id: self._outboxes[peer_id].unsent_bytes)
+                if receivers[peer_id].has_backlog():
+                    return
+                peer_ids.remove(peer_id)
+                entry_index = self._log.blobs.first_indices.get(digest)
+                self._outboxes[peer_id].push_blob(digest, entry_index, [blob.content], tuple(peer_ids))
+            self._unassigned_blobs.popleft()
 
     def _has_other_holders(self, peer_id: int, index: int) -> bool:
         """Return whether a quorum without `peer_id` has the complete log through `index`."""
@@ -238,10 +254,6 @@ class Leader:
         holder_ids = [holder_id for holder_id, match_index in match_indices.items() if match_index >= index]
         is_settled = log.is_replica_set_settled and log.stable_index >= self.first_index
         return is_settled and log.replicas.is_quorum(holder_ids)
-
-    def _write_blob(self, digest: bytes, content: Buffer, entry_index: int | None) -> None:
-        self._log.blobs.write_blob(digest, [content], entry_index, is_verified=True)
-        self._contents[digest] = content
 
     def _get_counted_index(self, replica_id: int) -> int:
         if replica_id != self._replica_id:
@@ -266,10 +278,10 @@ class Leader:
                 heartbeat.has_other_holders = self._has_other_holders(peer_id, rejoin[1][1])
             self._network.send_control(peer_id, heartbeat)
 
-    def _list_receivers(self) -> list[Progress]:
+    def _get_receivers(self) -> dict[int, Progress]:
         """Return the followers, recovering or not, that reply and can write."""
         min_time = self._clock.now - CHECK_QUORUM_TIMEOUT
-        return [p for p in self.followers.values() if p.contact_time >= min_time and p.is_disk_writable]
+        return {i: p for i, p in self.followers.items() if p.contact_time >= min_time and p.is_disk_writable}
 
     def _list_responsive_followers(self) -> list[int]:
         min_time = self._clock.now - CHECK_QUORUM_TIMEOUT

@@ -141,7 +141,7 @@ class Raft:
             else:
                 self.leader.advance_change(self.released_version)
                 self.leader.send_heartbeats()
-                self.leader.schedule_blobs()
+                self.leader.release_contents()
             return
         if self._clock.now > self._leader_contact_time + 1:
             self.leader_id = None
