@@ -43,7 +43,7 @@ CHUNK_BYTES = 8 * 2**20
 MAX_CHUNK_ROWS = 1024
 MAX_REPETITION_S = 0.05
 """One load of the check for a modified sample repeats a slow sample fewer times."""
-CHECKED_JOB_INTERVAL = 256
+FIRST_CHECKED_JOB, CHECKED_JOB_INTERVAL = 15, 256
 
 
 class SampleShapeError(Exception):
@@ -282,7 +282,10 @@ class SampleLoader(RowReader):
         """A change stays in this process. So check a sample of the jobs, and each that gave other values."""
         if not self._stores_samples:
             return False
-        is_sampled, content_hash = len(self._content_hashes) % CHECKED_JOB_INTERVAL == 0, hash(content)
+        is_sampled, content_hash = (
+            len(self._content_hashes) % CHECKED_JOB_INTERVAL == FIRST_CHECKED_JOB,
+            hash(content),
+        )
         if self._content_hashes.setdefault(hash(job.rows), content_hash) != content_hash or is_sampled:
             value = pickle.loads(content)
             with contextlib.suppress(SampleModifiedError), cache_pixels():

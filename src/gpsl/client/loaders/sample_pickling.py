@@ -26,7 +26,9 @@ def _restore_tensor(
     content: Any, dtype: torch.dtype, content_shape: torch.Size, shape: torch.Size, strides: tuple[int, ...]
 ) -> torch.Tensor:
     values = torch.from_numpy(content).view(dtype).view(content_shape)
-    return torch.empty_strided(content_shape, strides, dtype=dtype).copy_(values).as_strided(shape, strides)
+    if values.stride() != strides:
+        values = torch.empty_strided(content_shape, strides, dtype=dtype).copy_(values)
+    return values.as_strided(shape, strides)
 
 
 def pickle_sample(value: object) -> bytes:
