@@ -75,6 +75,7 @@ figures can be out of date. The [manual](../docs/README.md) describes the presen
 - [The software's share of an exact step](decisions/exact-step.md)
 - [Connections select BBR, and exchange padding once](decisions/slow-start.md)
 - [A replayed step in one native call](decisions/native-step.md)
+- [Many steps in one native call](decisions/native-bursts.md)
 - [The time and CPU cost of the reference epoch](decisions/reference-cost.md)
 - [Figures that the manual no longer has](decisions/earlier-figures.md)
 

@@ -2,16 +2,24 @@
 
 import itertools
 import math
+from unittest.mock import patch
 
 import pytest
 import torch
 from torch import nn
 from torch.nn import functional
 
+from gpsl.ledger.layout import Layout, RowType
 from gpsl.model.tensors import encode_tensor
-from gpsl.replica.trainer.cpu import captured_step, instructions, native_adam
+from gpsl.planning.local_run import _run_to_completion
+from gpsl.replica.trainer.cpu import captured_step, instructions, native_adam, native_burst
 from gpsl.replica.trainer.cpu.fused_step import ReplayedStep, step_optimizer
 from gpsl.replica.trainer.cpu.operator_tape import OperatorTape
+from gpsl.replica.trainer.cpu.tiles import divide_program
+from gpsl.replica.trainer.state.halves import SplitModel
+from gpsl.replica.trainer.step import server_step
+from gpsl.settings import PipelineSettings, TrainingSettings
+from tests.replica.trainer import test_bursts as bursts
 from tests.replica.trainer import test_captured_step as captured
 
 aten = torch.ops.aten
@@ -36,7 +44,7 @@ def encode_values(tensors):
 
 def check_replay(function, *tensors, is_native=True):
     calls, results = compile_function(function, *tensors)
-    assert [type(call) for call in calls] == [instructions._Program] or not is_native
+    assert [type(call) for call in calls] == [instructions.Program] or not is_native
     for result in results:
         result.fill_(7)
     for call in calls:
@@ -55,7 +63,7 @@ def test_log_softmax_and_its_gradient(special_value):
         outputs = values.log_softmax(1)
         return outputs, aten._log_softmax_backward_data(gradient, outputs, 1, torch.float32)
 
-    for rows, columns in itertools.product(ROW_COUNTS[:10], range(1, instructions.get_lane_count())):
+    for rows, columns in itertools.product(ROW_COUNTS[:10], range(1, instructions.MAX_SOFTMAX_COLUMNS + 1)):
         values = torch.randn(rows, columns) * torch.rand(rows, 1) * 30
         values[0, 0] = values[-1, -1] = special_value
         check_replay(compute_both, values, torch.randn(rows, columns))
@@ -187,15 +195,129 @@ def test_perceptron_equals_its_eager_steps(monkeypatch, native_results, change):
         captured_step, "_Replay", lambda *args: replays.append(build_replay(*args)) or replays[-1]
     )
     assert captured.count_replayed_steps(monkeypatch, build_perceptron, change) >= 20
-    assert type(replays[0]._calls[0]) is instructions._Program
+    assert type(replays[0]._calls[0]) is instructions.Program
     assert native_results[0] and native_results[-1] == (change is None)
 
 
 def test_instructions_with_other_results_are_not_used(monkeypatch):
-    monkeypatch.setattr(instructions._Program, "__call__", lambda _: None)
+    monkeypatch.setattr(instructions.Program, "__call__", lambda _: None)
     assert captured.count_replayed_steps(monkeypatch, build_perceptron) >= 20
 
 
 @pytest.mark.parametrize("name", captured.CAPTURED_MODELS)
 def test_other_model_equals_its_eager_steps(monkeypatch, name):
     assert captured.count_replayed_steps(monkeypatch, captured.CAPTURED_MODELS[name]) >= 20
+
+
+@pytest.fixture
+def burst_modes(monkeypatch):
+    """Whether each native burst was tiled. The modes alternate, and a burst has up to 6 steps."""
+    modes, policy = [], native_burst.TilePolicy
+    has_tiles = lambda self: self._steps_s[True] < math.inf  # noqa: E731
+    monkeypatch.setattr(policy, "is_tiled", property(lambda self: has_tiles(self) and len(modes) % 2 == 1))
+    monkeypatch.setattr(policy, "add_burst", lambda self, _: modes.append(self.is_tiled))
+    monkeypatch.setattr(policy, "step_s", server_step.MAX_BURST_S / 5)
+    monkeypatch.setattr(native_burst, "count_usable_cores", lambda: 64)
+    return modes
+
+
+class PerceptronTask(bursts.ScheduledTask):
+    def __init__(self, sizes, build_scheduler, optimizer_class):
+        super().__init__(build_scheduler, optimizer_class)
+        self.sizes = sizes
+
+    def build_server_model(self):
+        layers = [layer for pair in itertools.pairwise(self.sizes) for layer in (nn.Linear(*pair), nn.ReLU())]
+        return nn.Sequential(*layers[:-1])
+
+    def compute_loss(self, outputs, labels):
+        return functional.cross_entropy(outputs, labels, ignore_index=2)
+
+
+def train_perceptron(
+    min_window_steps,
+    batch_size=256,
+    sizes=(32, 128, 128, 14),
+    scheduler="function",
+    optimizer_class=torch.optim.Adam,
+    wire_dtype="float32",
+    max_gradient_norm=None,
+    invalid_row=None,
+):
+    """Return all results of a window whose gradients overwrite its rows, and of one without gradients."""
+    task = PerceptronTask(sizes, bursts.ISOLATED_SCHEDULERS[scheduler], optimizer_class)
+    task.training_settings = TrainingSettings(batch_size, max_gradient_norm=max_gradient_norm)
+    model, results = SplitModel(task, 0, torch.device("cpu")), []
+    model.reset_optimizers(PipelineSettings(), bursts.TOTAL_STEPS)
+    layout = Layout(RowType(wire_dtype, sizes[:1]), RowType("int64", ()), "float32")
+    trainer = server_step.ServerTrainer(model, task.training_settings, layout, torch.device("cpu"))
+    generator, row_count = torch.Generator().manual_seed(0), bursts.WINDOW_STEPS * batch_size
+    for window, send_gradients in enumerate((lambda x: results.append(bytes(x)), None)):
+        rows = torch.randn(row_count, sizes[0], generator=generator).to(getattr(torch, wire_dtype))
+        labels = torch.randint(sizes[-1], (row_count,), generator=generator)
+        if invalid_row:
+            labels[invalid_row] = sizes[-1]
+        memory = memoryview(bytearray(encode_tensor(rows)))
+        first_step = window * bursts.WINDOW_STEPS
+        steps = trainer.train_window(
+            window, first_step, memory, encode_tensor(labels), send_gradients, memory
+        )
+        with patch.object(server_step, "MIN_BURST_WINDOW_STEPS", min_window_steps):
+            results.append(_run_to_completion(steps))
+    moments = [tensor for state in model.server.optimizer.state.values() for tensor in state.values()]
+    return [*results, *encode_values([*model.server.parameters, *moments]), model.server.read_rates()]
+
+
+@pytest.mark.parametrize(
+    ("options", "expected_modes"),
+    [
+        ({}, {False, True}),
+        ({"batch_size": 384, "sizes": (9, 47, 137, 47, 47, 8), "scheduler": "random"}, {False, True}),
+        ({"batch_size": 1024, "sizes": (16, 64, 9), "optimizer_class": torch.optim.AdamW}, {False, True}),
+        ({"batch_size": 100, "scheduler": "none"}, {False}),
+        ({"batch_size": 16, "scheduler": "one_cycle"}, {False}),  # Its beta1 leaves the kernel's range.
+        ({"batch_size": 16, "optimizer_class": torch.optim.SGD}, set()),
+        ({"batch_size": 16, "wire_dtype": "bfloat16"}, set()),
+        ({"batch_size": 16, "max_gradient_norm": 0.1}, set()),
+        ({"batch_size": 16, "sizes": (32, 64, 40)}, set()),
+    ],
+)
+def test_native_bursts_equal_steps_that_are_each_checked(burst_modes, options, expected_modes):
+    assert train_perceptron(2, **options) == train_perceptron(math.inf, **options)
+    assert set(burst_modes) == expected_modes
+
+
+@pytest.mark.parametrize("step", [30, 36])
+@pytest.mark.parametrize("row", [0, 255])
+def test_label_out_of_range_stops_a_native_burst(burst_modes, step, row):
+    with pytest.raises(IndexError, match="Target 14 is out of bounds") as error:
+        train_perceptron(2, invalid_row=256 * step + row)
+    assert "native_burst.py" in [entry.path.name for entry in error.traceback]
+
+
+def test_tiles_flush_subnormal_numbers_like_the_calling_thread(burst_modes, monkeypatch):
+    monkeypatch.setattr(nn.init, "kaiming_uniform_", lambda weight, **_: nn.init.normal_(weight, std=1e-13))
+    optimizer_class = lambda parameters, _: torch.optim.Adam(parameters, 1e-30)  # noqa: E731
+    results = []
+    for flushes in (True, False):
+        torch.set_flush_denormal(flushes)
+        results.append(train_perceptron(2, optimizer_class=optimizer_class))
+        assert results[-1] == train_perceptron(math.inf, optimizer_class=optimizer_class)
+    assert results[0] != results[1]
+
+
+@pytest.mark.parametrize(
+    ("function", "is_divisible"),
+    [
+        (lambda a, b: [(c := a @ b), c.t() @ a, c.sum([0])], True),
+        (lambda a, b: [a @ (a @ b)], False),
+        (lambda a, b: [(a @ b).t() @ a @ b], False),
+        (lambda a, b: [torch.addmm((a @ b).sum([0]), a, b)], False),
+        (lambda a, b: [(c := a @ b), c.t() @ b.t()], False),
+        (lambda a, b: [(a @ b).view(512, 128)[128:384] @ b[:128]], False),
+    ],
+)
+def test_rows_that_depend_on_other_rows_are_not_tiled(function, is_divisible):
+    inputs = torch.randn(256, 256)
+    (program,), _ = compile_function(function, inputs, torch.randn(256, 256))
+    assert (divide_program(program.calls, inputs, None, 2) is not None) == is_divisible

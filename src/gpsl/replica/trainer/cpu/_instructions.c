@@ -9,6 +9,7 @@
 #include <stdint.h>
 #include <string.h>
 
+#include "_instructions.h"
 #include "_product.h"
 
 #pragma GCC optimize("fp-contract=off")
@@ -16,17 +17,12 @@
 
 enum {
     LANES = 8,
-    MAX_SOFTMAX_COLUMNS = 16,
+    MAX_SOFTMAX_COLUMNS = 32,
     CASCADE_BITS = 4,      /* A partial sum moves to the next level after 16 terms, for up to 65,536 rows. */
     SUM_LEVELS = 4,
     LOSS_LEVELS = 8,
     SUM_GROUP_VECTORS = 4, /* PyTorch sums that many vectors of columns at once, and the rest otherwise. */
 };
-
-typedef struct {
-    int (*kernel)(const void *arguments);
-    const void *arguments;
-} instruction;
 
 /* All tensors are contiguous. `rows` and `columns` are the sizes of the largest one. */
 typedef struct {
@@ -39,6 +35,7 @@ typedef struct {
 
 /* instructions.py sets these to the functions of PyTorch's vector library, SLEEF. */
 __m256 (*compute_exp)(__m256), (*compute_log)(__m256);
+int torch_lane_count; /* It also sets this, to the floats in a vector of PyTorch's kernels. */
 
 /* Return the index of the first instruction that fails, or `count`. */
 int run_instructions(const instruction *instructions, int count) {
@@ -97,6 +94,37 @@ KERNEL int sum_rows(const operands *o) {
     return 0;
 }
 
+/* The first level of sum_rows, for a multiple of 64 rows. sum_rows of the result completes the sum. */
+KERNEL int sum_row_groups(const operands *o) {
+    __m256 totals[SUM_GROUP_VECTORS];
+    ptrdiff_t column = 0, columns = o->columns, term_count = 1 << CASCADE_BITS;
+    for (; column + SUM_GROUP_VECTORS * LANES <= columns; column += SUM_GROUP_VECTORS * LANES)
+        for (ptrdiff_t group = 0; group < o->rows / term_count; group++) {
+            const float *input = o->input + group * term_count * columns + column;
+            sum_cascade(totals, input, term_count, columns, LANES, select_lanes(LANES));
+            memcpy(o->output + group * columns + column, totals, sizeof totals);
+        }
+    for (; column < columns; column += LANES)
+        for (ptrdiff_t group = 0; group < o->rows / term_count; group += SUM_GROUP_VECTORS) {
+            __m256i lanes = select_lanes(columns - column);
+            const float *input = o->input + group * term_count * columns + column;
+            sum_cascade(totals, input, term_count, SUM_GROUP_VECTORS * columns, columns, lanes);
+            for (int v = 0; v < SUM_GROUP_VECTORS; v++)
+                _mm256_maskstore_ps(o->output + (group + v) * columns + column, lanes, totals[v]);
+        }
+    return 0;
+}
+
+/* Add each row of the input to the output, in order. */
+KERNEL int accumulate_rows(const operands *o) {
+    for (ptrdiff_t row = 0; row < o->rows; row++) {
+        const float *restrict input = o->input + row * o->columns;
+        float *restrict output = o->output;
+        for (ptrdiff_t i = 0, count = o->columns; i < count; i++) output[i] += input[i];
+    }
+    return 0;
+}
+
 /* Load up to LANES rows from `first_row` on, with one vector for each column. The last row is repeated. */
 KERNEL INLINE void load_columns(__m256 *vectors, const float *input, const operands *o, ptrdiff_t first_row) {
     const float *rows[LANES];
@@ -106,15 +134,24 @@ KERNEL INLINE void load_columns(__m256 *vectors, const float *input, const opera
                                     rows[6][c], rows[7][c]);
 }
 
-/* aten._log_softmax, for rows that are shorter than one of PyTorch's vectors. */
+/* Sum `values` in place. PyTorch adds a row's vectors, and then halves their lanes until one is left. */
+KERNEL INLINE __m256 sum_columns(__m256 *values, ptrdiff_t count) {
+    ptrdiff_t lane_count = count < torch_lane_count ? 1 : torch_lane_count;
+    for (ptrdiff_t c = lane_count; c < count; c++) values[c & (lane_count - 1)] += values[c];
+    for (ptrdiff_t half = lane_count / 2; half; half /= 2)
+        for (ptrdiff_t c = 0; c < half; c++) values[c] += values[c + half];
+    return values[0];
+}
+
+/* aten._log_softmax, for rows of up to MAX_SOFTMAX_COLUMNS values. */
 KERNEL int compute_log_softmax(const operands *o) {
     __m256 values[MAX_SOFTMAX_COLUMNS];
     for (ptrdiff_t first_row = 0; first_row < o->rows; first_row += LANES) {
         load_columns(values, o->input, o, first_row);
-        __m256 maxima = values[0], sums = {0};
+        __m256 maxima = values[0];
         for (ptrdiff_t c = 1; c < o->columns; c++) maxima = _mm256_max_ps(maxima, values[c]);
-        for (ptrdiff_t c = 0; c < o->columns; c++) sums += compute_exp(values[c] - maxima);
-        __m256 logarithms = compute_log(sums);
+        for (ptrdiff_t c = 0; c < o->columns; c++) values[c] = compute_exp(values[c] - maxima);
+        __m256 logarithms = compute_log(sum_columns(values, o->columns));
         for (ptrdiff_t i = 0; i < MIN(LANES, o->rows - first_row); i++)
             for (ptrdiff_t c = 0; c < o->columns; c += LANES) {
                 ptrdiff_t offset = (first_row + i) * o->columns + c;
@@ -131,8 +168,7 @@ KERNEL int compute_log_softmax_gradient(const operands *o) {
     __m256 gradients[MAX_SOFTMAX_COLUMNS];
     for (ptrdiff_t first_row = 0; first_row < o->rows; first_row += LANES) {
         load_columns(gradients, o->gradient, o, first_row);
-        __m256 sums = gradients[0];
-        for (ptrdiff_t c = 1; c < o->columns; c++) sums += gradients[c];
+        __m256 sums = sum_columns(gradients, o->columns);
         for (ptrdiff_t i = 0; i < MIN(LANES, o->rows - first_row); i++)
             for (ptrdiff_t c = 0; c < o->columns; c += LANES) {
                 ptrdiff_t offset = (first_row + i) * o->columns + c;
@@ -178,22 +214,22 @@ int compute_mean_nll_loss_gradient(const operands *o) {
     return 0;
 }
 
-/* One parameter of Adam or AdamW. */
-typedef struct {
-    ptrdiff_t count;
-    float *values, *gradient, *mean, *variance, *step;
-} adam_parameter;
+/* The total weight of compute_mean_nll_loss alone. */
+int count_labels(const operands *o) {
+    ptrdiff_t used_count = 0;
+    for (ptrdiff_t row = 0; row < o->rows; row++) used_count += o->labels[row] != o->ignored_label;
+    *o->total_weight = used_count;
+    return 0;
+}
 
-typedef struct {
-    double rate, beta1, beta2, weight_decay, epsilon;
-    int is_decoupled, parameter_count;
-    const adam_parameter *parameters;
-} adam_group;
+int copy_rows(const operands *o) {
+    memcpy(o->output, o->input, o->rows * o->columns * sizeof(float));
+    return 0;
+}
 
 /* aten._fused_adam_ or aten._fused_adamw_ for beta1 > 0.5, after adding 1 to the step counts. */
-KERNEL void step_adam(const adam_group *group) {
-    const __m256 mean_weight = _mm256_set1_ps(1 - group->beta1), beta2 = _mm256_set1_ps(group->beta2);
-    const __m256 weight_decay = _mm256_set1_ps(group->weight_decay);
+KERNEL INLINE void update_parameters(const adam_group *group) {
+    const float mean_weight = 1 - group->beta1, beta2 = group->beta2, weight_decay = group->weight_decay;
     const float variance_weight = 1 - group->beta2, epsilon = group->epsilon;
     const float decay_factor = group->is_decoupled ? 1 - group->rate * group->weight_decay : 1;
     const int has_penalty = !group->is_decoupled && group->weight_decay != 0;
@@ -202,21 +238,28 @@ KERNEL void step_adam(const adam_group *group) {
         double step = ++*p.step;
         float step_size = group->rate / (1 - pow(group->beta1, step));
         float correction = sqrt(1 - pow(group->beta2, step));
-        for (ptrdiff_t i = 0; i < p.count; i += LANES) {
-            int is_whole = i + LANES <= p.count;
-            __m256i lanes = select_lanes(MIN(LANES, p.count - i));
-#define LOAD(array) (is_whole ? _mm256_loadu_ps(array + i) : _mm256_maskload_ps(array + i, lanes))
-#define STORE(array, x) (is_whole ? _mm256_storeu_ps(array + i, x) : _mm256_maskstore_ps(array + i, lanes, x))
-            __m256 values = LOAD(p.values), gradient = LOAD(p.gradient);
-            __m256 mean = LOAD(p.mean), variance = LOAD(p.variance);
-            if (has_penalty) gradient = _mm256_fmadd_ps(values, weight_decay, gradient);
-            if (decay_factor != 1) values *= decay_factor;
-            mean = _mm256_fmadd_ps(mean_weight, gradient - mean, mean);
-            /* PyTorch's scalar loop for the last values fuses the other multiplication. */
-            variance = is_whole ? _mm256_fmadd_ps(variance_weight * gradient, gradient, variance * beta2)
-                                : _mm256_fmadd_ps(variance, beta2, variance_weight * gradient * gradient);
-            values -= step_size * mean / (_mm256_sqrt_ps(variance) / correction + epsilon);
-            STORE(p.values, values), STORE(p.mean, mean), STORE(p.variance, variance);
-        }
+        ptrdiff_t vector_stop = p.count - p.count % LANES;
+#define UPDATE_VALUES(start, stop, new_variance)                                                     \
+    _Pragma("GCC ivdep") for (ptrdiff_t i = start; i < stop; i++) {                                  \
+        float gradient = has_penalty ? fmaf(p.values[i], weight_decay, p.gradient[i]) : p.gradient[i]; \
+        float mean = p.mean[i] = fmaf(mean_weight, gradient - p.mean[i], p.mean[i]);                 \
+        float variance = p.variance[i] = new_variance;                                               \
+        p.values[i] = p.values[i] * decay_factor - step_size * mean / (sqrtf(variance) / correction + epsilon); \
     }
+        /* PyTorch's scalar loop for the last values fuses the other multiplication. */
+        UPDATE_VALUES(0, vector_stop, fmaf(variance_weight * gradient, gradient, p.variance[i] * beta2))
+        UPDATE_VALUES(vector_stop, p.count, fmaf(p.variance[i], beta2, variance_weight * gradient * gradient))
+#undef UPDATE_VALUES
+    }
+}
+
+/* The divisions bound the loop, and take as long for a vector of twice the width. */
+__attribute__((target("avx2,fma,avx512f,prefer-vector-width=512"))) static void step_wide_adam(
+    const adam_group *group) {
+    update_parameters(group);
+}
+
+KERNEL void step_adam(const adam_group *group) {
+    if (vector_bits == 512) step_wide_adam(group);
+    else update_parameters(group);
 }

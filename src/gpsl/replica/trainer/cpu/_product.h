@@ -23,4 +23,6 @@ typedef struct {
     ptrdiff_t c_stride;
 } product;
 
+extern int vector_bits;
+
 __attribute__((visibility("hidden"))) void compute_product(product p);

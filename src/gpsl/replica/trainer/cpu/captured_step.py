@@ -15,6 +15,7 @@ Anything else runs eagerly. See journal/decisions/step-capture.md.
 """
 
 import contextlib
+import functools
 import logging
 import sys
 from collections.abc import Callable, Iterator, Sequence
@@ -25,7 +26,8 @@ import torch
 
 from gpsl.errors import TaskError
 from gpsl.model.tensors import encode_tensor
-from gpsl.replica.trainer.cpu.instructions import Call
+from gpsl.replica.trainer.cpu.instructions import Call, Program
+from gpsl.replica.trainer.cpu.native_burst import NativeBurst, PassBuffers
 from gpsl.replica.trainer.cpu.operator_tape import OperatorTape
 from gpsl.replica.trainer.cpu.state_guard import CaptureError, StateGuard
 
@@ -121,6 +123,15 @@ class _Replay:
             parameter.grad = gradient
         return self._result
 
+    @functools.cached_property
+    def native_burst(self) -> NativeBurst | None:
+        """None unless the pass is one program on contiguous tensors."""
+        buffers = PassBuffers(self._inputs, self._labels, self._result.input_gradient, self._result.loss)
+        if len(self._calls) != 1 or not isinstance(program := self._calls[0], Program):
+            return None
+        is_contiguous = all(tensor is None or tensor.is_contiguous() for tensor in buffers)
+        return NativeBurst(program, buffers) if is_contiguous else None
+
 
 class CapturedPass:
     """Equivalent to `run_eagerly`, which runs only the Task's code that is reachable from `roots`."""
@@ -151,6 +162,11 @@ class CapturedPass:
     def is_replaying(self) -> bool:
         """If True, the next pass overwrites the last one's results and gradients."""
         return self._replay is not None
+
+    @property
+    def native_burst(self) -> NativeBurst | None:
+        """Like the replay, it checks nothing itself."""
+        return self._replay.native_burst if self._replay else None
 
     def check_replay(self) -> tuple[EagerPass, StateGuard] | None:
         """Return the replay, which checks nothing itself, and its guard, if the state is unchanged."""

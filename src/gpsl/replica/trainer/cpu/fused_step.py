@@ -57,6 +57,10 @@ class ReplayedStep:
         """Whether the next step would repeat the recording."""
         return bool(operands := self._list_operands()) and self._is_recorded(operands)
 
+    def list_native_steps(self) -> list[tuple[NativeAdamStep, dict[str, Any]]]:
+        """Return the recorded step of each parameter group with that group, or none unless all are native."""
+        return self._recorder.list_native_steps()
+
     def try_step(self, is_checked: bool = False) -> bool:
         """`is_checked` means that only PyTorch's schedulers have changed the optimizer since `is_current`."""
         if is_checked and type(self._optimizer) is not SGD:  # A momentum of 0 changes the operands of SGD.
@@ -108,6 +112,11 @@ class _KernelRecorder(TorchFunctionMode):
                 self._group_steps.append((self._calls, build_native_step(self._calls)))
                 self._calls = []
         return func(*args, **kwargs)
+
+    def list_native_steps(self) -> list[tuple[NativeAdamStep, dict[str, Any]]]:
+        pairs = zip(self._group_steps, self._groups, strict=True)
+        steps = [(step, group) for (_, step), group in pairs if step and not step.has_moved_tensor]
+        return steps if len(steps) == len(self._groups) else []
 
     def replay_calls(self) -> None:
         for group, (calls, native_step) in zip(self._groups, self._group_steps, strict=True):

@@ -13,6 +13,14 @@ import torch
 from torch._ops import OpOverload
 
 from gpsl.model.torch_version import IS_TESTED_VERSION
+from gpsl.replica.trainer.cpu.kernels import (
+    InstructionTable,
+    KernelCall,
+    Matrix,
+    Operands,
+    Product,
+    get_function_address,
+)
 from gpsl.replica.trainer.cpu.sgemm import get_active_library
 
 aten = torch.ops.aten
@@ -22,35 +30,8 @@ Call = Callable[[], object]
 MIN_SIDE = 8
 """`sgemm_` leaves a product with fewer rows or columns to PyTorch's BLAS. A sum then has another order."""
 MAX_SUMMED_ROWS = 2**16
+MAX_SOFTMAX_COLUMNS = 32
 _MEAN_REDUCTION = 1
-
-
-class _Matrix(ctypes.Structure):
-    _fields_ = (
-        ("data", ctypes.c_void_p),
-        ("row_stride", ctypes.c_ssize_t),
-        ("column_stride", ctypes.c_ssize_t),
-    )
-
-
-class _Product(ctypes.Structure):
-    _fields_ = (
-        *((name, ctypes.c_ssize_t) for name in ("rows", "columns", "depth")),
-        *((name, ctypes.c_float) for name in ("alpha", "beta")),
-        *((name, _Matrix) for name in ("a", "b", "addend")),
-        ("is_rectified", ctypes.c_int),
-        ("gate", ctypes.c_void_p),
-        ("c", ctypes.c_void_p),
-        ("c_stride", ctypes.c_ssize_t),
-    )
-
-
-class _Operands(ctypes.Structure):
-    _fields_ = (
-        *((name, ctypes.c_ssize_t) for name in ("rows", "columns")),
-        ("ignored_label", ctypes.c_int64),
-        *((name, ctypes.c_void_p) for name in ("labels", "input", "gradient", "total_weight", "output")),
-    )
 
 
 class BoundOperator(NamedTuple):
@@ -68,36 +49,36 @@ class BoundOperator(NamedTuple):
 
 class _Instruction(NamedTuple):
     kernel_name: str
-    arguments: _Product | _Operands
+    arguments: Product | Operands
     source: BoundOperator
 
 
-class _Program:
+class Program:
     """Runs `instructions`, which hold the addresses of the tensors of `operators`, in place of those."""
 
     def __init__(
         self, library: ctypes.CDLL, instructions: list[_Instruction], operators: list[BoundOperator]
     ) -> None:
         self._instructions, self._operators = instructions, operators
-        self._run_instructions = library.run_instructions
         values = (value for bound in operators for value in (*bound.args, *bound.results))
         self._storages = list(
             {value.untyped_storage() for value in values if isinstance(value, torch.Tensor)}
         )
         self._addresses = list(map(torch.UntypedStorage.data_ptr, self._storages))
-        words = [
-            address
-            for name, arguments, _ in instructions
-            for address in (_get_function_address(library, name), ctypes.addressof(arguments))
-        ]
-        self._table = (ctypes.c_void_p * len(words))(*words)
+        self.library = library
+        self.calls = [KernelCall(name, arguments) for name, arguments, _ in instructions]
+        self._table = InstructionTable(library, self.calls)
+
+    @property
+    def has_moved_tensor(self) -> bool:
+        """Whether `share_memory_`, for example, has moved a tensor's values."""
+        return list(map(torch.UntypedStorage.data_ptr, self._storages)) != self._addresses
 
     def __call__(self) -> None:
-        count = len(self._instructions)
-        if list(map(torch.UntypedStorage.data_ptr, self._storages)) != self._addresses:
-            for bound in self._operators:  # `share_memory_`, for example, has moved a tensor's values.
+        if self.has_moved_tensor:
+            for bound in self._operators:
                 bound.run_in_torch()
-        elif (index := self._run_instructions(self._table, count)) < count:
+        elif (index := self._table.run_calls()) < len(self.calls):
             (source := self._instructions[index].source).run_in_torch()  # It raises PyTorch's own error.
             raise AssertionError(
                 f"PyTorch accepts operands of {source.operator} that its instruction refuses"
@@ -115,7 +96,7 @@ def compile_operators(operators: Iterable[BoundOperator], is_native: bool) -> li
             translated.append(bound)
             continue
         if library and instructions:
-            calls.append(_Program(library, instructions, translated))
+            calls.append(Program(library, instructions, translated))
             instructions, translated = [], []
         calls += bound.calls if bound else ()
     return calls
@@ -139,10 +120,10 @@ def _fuse_with_product(instructions: list[_Instruction], bound: BoundOperator) -
     for _, product, source in reversed(instructions):
         if gate is not None and _shares_memory(gate, source.results):
             return False
-        if isinstance(product, _Product) and product.gate and _overlaps(result, product.gate):
+        if isinstance(product, Product) and product.gate and _overlaps(result, product.gate):
             return False
         if _shares_memory(result, (*source.args, *source.results)):
-            if not isinstance(product, _Product) or product.gate or not source.results[0].is_set_to(result):
+            if not isinstance(product, Product) or product.gate or not source.results[0].is_set_to(result):
                 return False
             if gate is None:
                 product.is_rectified = True
@@ -174,7 +155,9 @@ def _translate_operator(library: ctypes.CDLL, bound: BoundOperator) -> _Instruct
     if operator is aten.sum.dim_IntList and _is_dense_matrix(args[0]) and args[1] == [0]:
         if args[0].shape[1] >= MIN_SIDE:
             return _build_instruction("sum_rows", bound, args[0].shape, input=args[0])
-    elif has_narrow_rows(operator, args) and all(map(_is_dense_matrix, args[:-2])) and _link_sleef(library):
+    elif is_row_softmax(operator, args, MAX_SOFTMAX_COLUMNS) and all(map(_is_dense_matrix, args[:-2])):
+        if not _link_sleef(library):
+            return None
         if operator is aten._log_softmax.default:
             return _build_instruction("compute_log_softmax", bound, result.shape, input=args[0])
         name = "compute_log_softmax_gradient"
@@ -193,7 +176,7 @@ def _translate_product(bound: BoundOperator) -> _Instruction | None:
         return None
     if not all(_is_dense(factor) or _is_dense(factor.t()) for factor in (a, b)):
         return None
-    product = _Product(*result.shape, len(b), 1, 1, _describe_matrix(a), _describe_matrix(b))
+    product = Product(*result.shape, len(b), 1, 1, _describe_matrix(a), _describe_matrix(b))
     product.c, product.c_stride = result.data_ptr(), result.stride(0)
     if addends:
         product.addend = _describe_matrix(addends[0].expand_as(result))
@@ -219,18 +202,16 @@ def _build_instruction(
     kernel_name: str, bound: BoundOperator, shape: Sequence[int], **tensors: torch.Tensor
 ) -> _Instruction:
     addresses = {name: tensor.data_ptr() for name, tensor in tensors.items()}
-    return _Instruction(
-        kernel_name, _Operands(*shape, output=bound.results[0].data_ptr(), **addresses), bound
-    )
+    return _Instruction(kernel_name, Operands(*shape, output=bound.results[0].data_ptr(), **addresses), bound)
 
 
-def has_narrow_rows(operator: OpOverload, args: Sequence[Any]) -> bool:
-    """Return whether this is a softmax of rows shorter than a vector, which PyTorch sums one by one."""
+def is_row_softmax(operator: OpOverload, args: Sequence[Any], max_column_count: int) -> bool:
+    """Return whether this is a log-softmax or its gradient, over rows of up to `max_column_count` floats."""
     if operator not in (aten._log_softmax.default, aten._log_softmax_backward_data.default):
         return False
     matrix, dimension = args[0], args[-2]
     is_float_matrix = (matrix.dtype, matrix.ndim) == (torch.float32, 2)
-    return is_float_matrix and dimension in (1, -1) and matrix.shape[1] < get_lane_count()
+    return is_float_matrix and dimension in (1, -1) and matrix.shape[1] <= max_column_count
 
 
 def get_lane_count() -> int:
@@ -246,24 +227,19 @@ def _is_dense_matrix(tensor: torch.Tensor) -> bool:
     return _is_dense(tensor) and tensor.ndim == 2 and tensor.numel() > 0 and len(tensor) <= MAX_SUMMED_ROWS
 
 
-def _describe_matrix(tensor: torch.Tensor) -> _Matrix:
+def _describe_matrix(tensor: torch.Tensor) -> Matrix:
     """The stride of a dimension of size 1 is arbitrary, and the kernel needs one stride of 1."""
     strides = (tensor.shape[1], 1) if tensor.is_contiguous() else tensor.stride()
-    return _Matrix(tensor.data_ptr(), *strides)
-
-
-def _get_function_address(library: ctypes.CDLL, name: str) -> int | None:
-    return ctypes.cast(library[name], ctypes.c_void_p).value
+    return Matrix(tensor.data_ptr(), *strides)
 
 
 @functools.cache
 def _link_sleef(library: ctypes.CDLL) -> bool:
     """Give `library` the exponential and the logarithm of PyTorch's kernels. Return whether they exist."""
     torch_library = ctypes.CDLL(torch._C.__file__)
+    ctypes.c_int.in_dll(library, "torch_lane_count").value = get_lane_count()
     for name in ("exp", "log"):
         if not hasattr(torch_library, symbol := f"Sleef_{name}f8_u10avx2"):
             return False
-        ctypes.c_void_p.in_dll(library, f"compute_{name}").value = _get_function_address(
-            torch_library, symbol
-        )
+        ctypes.c_void_p.in_dll(library, f"compute_{name}").value = get_function_address(torch_library, symbol)
     return True

@@ -9,11 +9,13 @@ import functools
 from collections.abc import Sequence
 from typing import Any
 
+import numpy as np
 import torch
 
 from gpsl.replica.trainer.cpu.sgemm import get_active_library
 
 _KERNEL_NAMES = ("_fused_adam_", "_fused_adamw_")
+_NUMBER_TYPES = {int, float, np.float64}
 _COMPARED_SIZES = (*range(1, 34), 1000)
 
 
@@ -37,19 +39,27 @@ class NativeAdamStep:
         self._addresses = list(map(torch.Tensor.data_ptr, self._tensors))
         words = [word for row in rows for word in (row[0].numel(), *map(torch.Tensor.data_ptr, row))]
         self._table = (ctypes.c_ssize_t * len(words))(*words)
-        self._group = _Group(is_decoupled=kernel_name == "_fused_adamw_", parameter_count=len(rows))
-        self._group.parameters = ctypes.addressof(self._table)
-        self._group_pointer = ctypes.byref(self._group)
+        self.group = _Group(is_decoupled=kernel_name == "_fused_adamw_", parameter_count=len(rows))
+        self.group.parameters = ctypes.addressof(self._table)
+        self._group_pointer = ctypes.byref(self.group)
+
+    @property
+    def has_moved_tensor(self) -> bool:
+        return list(map(torch.Tensor.data_ptr, self._tensors)) != self._addresses
+
+    def set_options(self, options: dict[str, Any]) -> bool:
+        """Copy `options` into `group`. Return False if they need PyTorch's kernel."""
+        group, (beta1, beta2) = self.group, options["betas"]
+        values = options["lr"], beta1, beta2, options["weight_decay"], options["eps"]
+        if not _NUMBER_TYPES.issuperset(map(type, values)) or not 0.51 < beta1 < 1:
+            return False
+        group.rate, group.beta1, group.beta2, group.weight_decay, group.epsilon = values
+        return True
 
     def try_step(self, options: dict[str, Any]) -> bool:
         """Add 1 to the step counts and run the kernel, unless `options` or a moved tensor need PyTorch's."""
-        group, (beta1, beta2) = self._group, options["betas"]
-        values = options["lr"], beta1, beta2, options["weight_decay"], options["eps"]
-        if not all(isinstance(value, float | int) for value in values) or not 0.51 < beta1 < 1:
+        if self.has_moved_tensor or not self.set_options(options):
             return False
-        if list(map(torch.Tensor.data_ptr, self._tensors)) != self._addresses:
-            return False
-        group.rate, group.beta1, group.beta2, group.weight_decay, group.epsilon = values
         self._step_adam(self._group_pointer)
         return True
 

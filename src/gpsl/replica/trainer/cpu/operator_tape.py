@@ -20,7 +20,7 @@ from gpsl.replica.trainer.cpu.instructions import (
     Call,
     compile_operators,
     get_lane_count,
-    has_narrow_rows,
+    is_row_softmax,
 )
 from gpsl.replica.trainer.cpu.state_guard import CaptureError
 
@@ -271,7 +271,7 @@ def _is_narrow_softmax(operator: OpOverload, args: Sequence[Any]) -> bool:
     return (
         IS_TESTED_VERSION
         and torch.get_num_threads() == 1
-        and has_narrow_rows(operator, args)
+        and is_row_softmax(operator, args, get_lane_count() - 1)
         and len(args[0]) % get_lane_count() == 0
     )
 

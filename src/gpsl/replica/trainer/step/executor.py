@@ -12,6 +12,7 @@ from gpsl.model.batch_transform import apply_batch_transform, get_batch_transfor
 from gpsl.model.precision import select_precision
 from gpsl.replica.trainer.cpu.captured_step import EagerPass, PassResult
 from gpsl.replica.trainer.cpu.fused_step import step_optimizer
+from gpsl.replica.trainer.cpu.native_burst import WindowRows
 from gpsl.replica.trainer.stale_update.loss_curvature import (
     HookDetector,
     LossCurvature,
@@ -64,6 +65,12 @@ class StepExecutor(ABC):
     def check_burst(self, needs_input_gradient: bool) -> EagerPass | None:
         """Return a pass that checks nothing, if no step can change the result of any check."""
         return None
+
+    def run_native_burst(
+        self, rows: WindowRows, steps: range, max_duration_s: float, step_scheduler: Callable[[int], None]
+    ) -> list[float]:
+        """After `check_burst`, run the first of `steps` without Python, if possible. Return their losses."""
+        return []
 
     @abstractmethod
     def _run_model(self, inputs: torch.Tensor) -> Any:

@@ -1,12 +1,14 @@
 """Runs the whole step in the trainer's process, and replays it if the model is small."""
 
 import functools
+from collections.abc import Callable
 from typing import Any
 
 import torch
 
 from gpsl.replica.trainer.cpu.captured_step import CapturedPass, EagerPass, PassResult
 from gpsl.replica.trainer.cpu.fused_step import ReplayedStep
+from gpsl.replica.trainer.cpu.native_burst import WindowRows
 from gpsl.replica.trainer.cpu.scheduler_guard import SchedulerGuard
 from gpsl.replica.trainer.state.halves import SplitModel
 from gpsl.replica.trainer.step.executor import BatchPreparer, CurvatureCallback, StepExecutor
@@ -65,6 +67,15 @@ class LocalExecutor(StepExecutor):
         if not (guard and guard.pass_guard is pass_guard):
             guard = self._scheduler_guard = SchedulerGuard(server.scheduler, server.optimizer, pass_guard)
         return run_pass if guard.check_isolation() else None
+
+    def run_native_burst(
+        self, rows: WindowRows, steps: range, max_duration_s: float, step_scheduler: Callable[[int], None]
+    ) -> list[float]:
+        burst = self._passes[rows.gradients is not None].native_burst
+        adam_steps = self._replayed_step and self._replayed_step.list_native_steps()
+        if not (burst and adam_steps) or self._training.max_gradient_norm:
+            return []
+        return burst.run_steps(rows, steps, max_duration_s, adam_steps, step_scheduler)
 
     def _run_model(self, inputs: torch.Tensor) -> Any:
         return self._server.model(inputs)

@@ -13,6 +13,7 @@ from gpsl.errors import DivergenceError
 from gpsl.ledger.layout import Layout
 from gpsl.model.randomness import derive_seed, seed_generators, seed_torch
 from gpsl.model.tensors import decode_rows, get_torch_dtype
+from gpsl.replica.trainer.cpu.native_burst import WindowRows
 from gpsl.replica.trainer.stale_update.loss_curvature import LossCurvature
 from gpsl.replica.trainer.state.halves import SplitModel
 from gpsl.replica.trainer.step.executor import StepExecutor
@@ -23,7 +24,7 @@ from gpsl.settings import TrainingSettings
 
 _CHANNELS_LAST_FORMATS = {4: torch.channels_last, 5: torch.channels_last_3d}
 MIN_BURST_WINDOW_STEPS = 32
-MAX_BURST_S = 0.005
+MAX_BURST_S = 0.02
 """A *burst* is consecutive replayed steps after one check of the Task's state. Requests wait for its end."""
 
 
@@ -35,6 +36,8 @@ class WindowBatches(NamedTuple):
     needs_gradients: bool
     on_gradients: Callable[[], None] = lambda: None
     """Called when `rows` has all activation gradients, which is before the last optimizer step."""
+    plain_rows: WindowRows | None = None
+    """The memory behind `rows`, if its values need no conversion."""
 
 
 class StepResults(NamedTuple):
@@ -96,6 +99,9 @@ class ServerTrainer:
             gradients = np.empty(len(label_rows) * layout.activation_gradient.row_bytes, np.uint8).data
         rows, label_batches = self._build_transfers(activations, gradients), label_rows.split(batch_size)
         batches = WindowBatches(len(label_batches), rows, label_batches.__getitem__, bool(send_gradients))
+        if {layout.activation.dtype, layout.activation_gradient.dtype, layout.compute_dtype} == {"float32"}:
+            plain_rows = WindowRows(activations, labels, gradients if send_gradients else None)
+            batches = batches._replace(plain_rows=plain_rows)
         if send_gradients and gradients:
             return batches._replace(on_gradients=functools.partial(send_gradients, gradients))
         return batches
@@ -149,9 +155,20 @@ class ServerTrainer:
             return losses
         if not (run_pass := self._executor.check_burst(batches.needs_gradients)):
             return losses
-        deadline = time.perf_counter() + MAX_BURST_S
+
+        def step_scheduler(step: int) -> None:
+            seed_torch(self._device, first_seed + step)  # A native pass draws no random number.
+            server.step_scheduler()
+
+        deadline, steps = time.perf_counter() + MAX_BURST_S, range(first_step, batches.step_count - 1)
         with server.track_scheduler():
-            for step in range(first_step, batches.step_count - 1):
+            if batches.plain_rows and (
+                losses := self._executor.run_native_burst(
+                    batches.plain_rows, steps, MAX_BURST_S, step_scheduler
+                )
+            ):
+                return losses
+            for step in steps:
                 rows = transfers.read_activations(step)
                 seed_torch(self._device, first_seed + step)
                 loss, input_gradient = run_pass(rows, batches.read_labels(step))
