@@ -89,7 +89,8 @@ figures can be out of date. The [manual](../docs/README.md) describes the presen
 - [Every client proves the run's Task code](decisions/task-code-proof.md)
 - [One process imports one run's Task once](decisions/process-lifetime.md)
 - [Values that a dataset method changes and the server side reads](decisions/dataset-methods-change-server-values.md)
-- [Check every validation batch](decisions/validation-output-check.md)
+- [Check every validation batch](decisions/validation-output-check.md). **Partly superseded** (the single pass) by [single-pass-removed](decisions/single-pass-removed.md).
+- [Validation refuses outputs that are not batch-first](decisions/single-pass-removed.md)
 - [The chest X-ray example](decisions/chest-xray-example.md)
 
 ## Client data

@@ -150,26 +150,6 @@ def test_shared_layer_and_thread_count_are_unchanged():
     assert DROPOUT.training and torch.get_num_threads() == 1
 
 
-def test_metrics_of_a_single_pass_read_a_dict_to_which_the_loss_writes_too(monkeypatch):
-    def build_server_model(self):
-        def pair_outputs(_, __, outputs):
-            self.statistics["maximum"] = outputs.max()
-            return outputs[:, None] * outputs
-
-        self.server, self.statistics = Server(), {"maximum": 0}
-        self.server.register_forward_hook(pair_outputs)
-        return self.server
-
-    def compute_loss(self, outputs, _):
-        self.statistics["loss"] = outputs.mean()
-        return outputs.mean()
-
-    monkeypatch.setattr(RegressionTask, "build_server_model", build_server_model)
-    monkeypatch.setattr(RegressionTask, "compute_loss", compute_loss)
-    monkeypatch.setattr(RegressionTask, "compute_metrics", lambda self, *_: self.statistics)
-    assert run_evaluation([[[1, 2, 3, 4], [1] * 4]]).metrics == {"loss": 6.25, "maximum": 4}
-
-
 @pytest.mark.parametrize("initial_entries", [{}, {"scale": 0}])
 def test_loss_keeps_the_dict_entries_of_the_forward_pass(monkeypatch, initial_entries):
     def build_server_model(self):
@@ -286,13 +266,14 @@ def test_loss_that_counts_its_calls_starts_from_the_committed_count(
 
 
 @pytest.mark.parametrize("direction", [1, -1])
-def test_output_may_be_none_in_some_batches(monkeypatch, direction):
+def test_output_that_is_none_in_some_batches_is_refused(monkeypatch, direction):
     monkeypatch.setattr(Server, "forward", lambda _, x: (x, x[x > 4] if x.max() > 4 else None))
     monkeypatch.setattr(RegressionTask, "compute_loss", lambda _, outputs, __: outputs[0].mean())
     monkeypatch.setattr(
         RegressionTask, "compute_metrics", lambda _, x, __: {"sum": 0 if x[1] is None else x[1].sum()}
     )
-    assert run_evaluation([[[1, 2, 3, 5, 6, 7][::direction], [1] * 6]]).metrics["sum"] == 18
+    with pytest.raises(AssertionError, match="cannot concatenate"):
+        run_evaluation([[[1, 2, 3, 5, 6, 7][::direction], [1] * 6]])
 
 
 def test_array_of_a_loss_is_restored_together_with_its_total(monkeypatch):

@@ -13,7 +13,7 @@ import gpsl
 from gpsl.client.passes.engine import ClientEngine
 from gpsl.errors import GpslError, TaskError
 from gpsl.model.loading import load_task
-from gpsl.model.tensors import decode_rows, encode_tensor
+from gpsl.model.tensors import encode_tensor
 from gpsl.replica.messages import trainer_messages as messages
 from gpsl.replica.trainer.evaluation import evaluation_model
 from gpsl.replica.trainer.evaluation.grouped_loss import MAX_GROUP_ROWS, compute_grouped_loss
@@ -68,10 +68,16 @@ class RecipeTask(ConfigurableTask):
 
 
 @pytest.mark.parametrize(
-    "recipe", ["scalar", "time-major", "square", "pair", "flat time-major", "flat batch-major"]
+    "recipe", ["time-major", "square", "pair", "flat time-major", "flat batch-major", "noisy flat time-major"]
 )
-def test_validation_loss_is_the_mean_of_a_plain_loop(recipe):
+def test_output_that_is_not_batch_first_is_refused_before_the_first_step(recipe):
     run = build_run(RecipeTask, recipe=recipe)
+    with expect_refusal():
+        run.train_window(run.batches[:1])
+
+
+def test_validation_loss_with_a_scalar_output_is_the_mean_of_a_plain_loop():
+    run = build_run(RecipeTask, recipe="scalar")
     run.train_window(run.batches[:1])
     evaluator, task = run.trainer._evaluator, run.engine.task
     model = nn.ModuleDict({"client": task.build_client_model(), "server": task.build_server_model()})
@@ -92,11 +98,6 @@ def test_validation_loss_is_the_mean_of_a_plain_loop(recipe):
     [
         ("pairwise", 128, 1e-5),
         ("pairwise", 2100, 1e-2),
-        ("time-major", 2100, 1e-5),
-        ("pair", 2100, 1e-5),
-        ("flat time-major", 2100, 1e-5),
-        ("flat batch-major", 2100, 1e-5),
-        ("noisy flat time-major", 128, 1e-5),
         ("temperature", 128, 1e-5),
         ("temperature", 2100, 1e-5),
         ("sum", 2100, 1e-5),
@@ -288,51 +289,6 @@ def test_lstm_with_dropout_needs_batch_first(has_tokens):
         mixing_engine.check_model(inputs[[0, 1]], inputs[[0, 2]])
 
 
-def test_pairwise_loss_of_several_rows_for_each_sample_is_grouped(monkeypatch):
-    def compute_loss(outputs, labels):
-        if len(labels) > MAX_GROUP_ROWS:
-            raise MemoryError
-        return (outputs[:, :1] * outputs[:, 0]).mean()
-
-    run = build_run(RecipeTask, recipe="flat batch-major")
-    run.train_window(run.batches[:1])
-    evaluator, (inputs, labels) = run.trainer._evaluator, run.batches[0]
-    weights, _ = evaluator.load_state(run.state, run.layout)
-    rows = torch.arange(MAX_GROUP_ROWS + 1) % len(labels)
-    evaluator.add_rows(
-        0, run.engine.run_validation(weights, inputs[rows]), labels[rows].numpy().data.cast("B")
-    )
-    monkeypatch.setattr(RecipeTask, "compute_loss", staticmethod(compute_loss))
-    monkeypatch.setattr(RecipeTask, "compute_metrics", lambda _, outputs, __: {"mean": outputs[:, 0].mean()})
-    metrics = evaluator.compute_metrics([0])[1]
-    assert metrics["loss"] == pytest.approx(metrics["mean"] ** 2, rel=1e-2)
-
-
-@pytest.mark.parametrize("row_counts", [[4, 3], [1, 4, 1], [1, 1, 1], [1]])
-@pytest.mark.parametrize(
-    "recipe", ["time-major", "flat time-major", "flat batch-major", "noisy flat time-major"]
-)
-def test_layout_is_found_with_real_activations_only(recipe, row_counts):
-    def check_activations(_, arguments):
-        assert torch.isin(arguments[0], known_values).all()
-
-    run = build_run(RecipeTask, recipe=recipe)
-    run.train_window(run.batches[:1])
-    evaluator, task = run.trainer._evaluator, run.engine.task
-    model = nn.ModuleDict({"client": task.build_client_model(), "server": task.build_server_model()})
-    model.load_state_dict(run.get_weights())
-    weights, _ = evaluator.load_state(run.state, run.layout)
-    evaluator._model._halves[1].register_forward_pre_hook(check_activations)
-    known_values, expected = torch.empty(0), 0
-    for (inputs, labels), count in zip(run.batches, row_counts, strict=False):
-        activations = run.engine.run_validation(weights, inputs[:count])
-        known_values = torch.cat([known_values, decode_rows(activations, run.layout.activation).flatten()])
-        evaluator.add_rows(0, activations, labels[:count].numpy().data.cast("B"))
-        loss = task.compute_loss(model.server(model.client(inputs[:count])), labels[:count])
-        expected += loss.item() * count / sum(row_counts)
-    assert evaluator.compute_metrics([0])[1]["loss"] == pytest.approx(expected, rel=1e-5)
-
-
 FLATTEN_FUNCTIONS = {
     "batch-major": lambda x: x.flatten(0, 1),
     "time-major": lambda x: x.transpose(0, 1).flatten(0, 1),
@@ -350,7 +306,7 @@ FLATTEN_FUNCTIONS = {
         ("two segments", range(17)),
     ],
 )
-def test_flattened_metrics_are_right_if_samples_differ_at_few_positions(
+def test_flattened_output_is_refused_if_samples_differ_at_few_positions(
     monkeypatch, order, positions, batch_rows
 ):
     flatten, steps = FLATTEN_FUNCTIONS[order], torch.arange(17)
@@ -360,7 +316,7 @@ def test_flattened_metrics_are_right_if_samples_differ_at_few_positions(
         lambda x: flatten(20 * x[:, None] * mask + offsets),
         lambda x, y: cross_entropy(x, flatten((y[:, None] + steps) % CLASSES)),
     )
-    assert_metrics_of_single_pass(monkeypatch, recipe, batch_rows)
+    assert_refused(monkeypatch, recipe, batch_rows)
 
 
 PAIRWISE_FUNCTIONS = {
@@ -374,16 +330,9 @@ PAIRWISE_FUNCTIONS = {
 
 @pytest.mark.parametrize("batch_rows", [[[0, 1, 2], [3, 4, 5]], [[0], [1, 2, 3, 4]]])
 @pytest.mark.parametrize("name", PAIRWISE_FUNCTIONS)
-def test_pairwise_output_covers_the_pairs_of_all_batches(monkeypatch, name, batch_rows):
+def test_pairwise_output_is_refused(monkeypatch, name, batch_rows):
     recipe = PAIRWISE_FUNCTIONS[name], lambda x, _: x.square().sum()
-    assert_metrics_of_single_pass(monkeypatch, recipe, batch_rows)
-
-
-def test_pairwise_output_of_too_many_samples_is_refused(monkeypatch):
-    monkeypatch.setattr("gpsl.replica.trainer.evaluation.pooled_metrics.MAX_PAIRWISE_SAMPLES", BATCH_SIZE)
-    recipe = PAIRWISE_FUNCTIONS["matrix"], lambda x, _: x.mean()
-    with pytest.raises(TaskError, match="each pair of samples"):
-        assert_metrics_of_single_pass(monkeypatch, recipe, [list(range(BATCH_SIZE)), [0]])
+    assert_refused(monkeypatch, recipe, batch_rows)
 
 
 def pack_sequences(sequences, lengths):
@@ -416,7 +365,7 @@ def build_evaluator(run_model, compute_loss):
 
 
 def evaluate_sequences(name, batch_lengths):
-    """Return the evaluator, and the loss of one pass. The first activation of a sample is its length."""
+    """Return the evaluator. The first activation of a sample is its length."""
     select_rows, steps = SELECT_FUNCTIONS[name], torch.arange(6)
 
     def run_model(rows):
@@ -432,7 +381,7 @@ def evaluate_sequences(name, batch_lengths):
     rows[:, 0], counts = labels, list(map(len, batch_lengths))
     for batch in zip(rows.split(counts), labels.split(counts), strict=True):
         evaluator.add_rows(0, *map(encode_tensor, batch))
-    return evaluator, compute_loss(run_model(rows), labels).item()
+    return evaluator
 
 
 @pytest.mark.parametrize(
@@ -446,16 +395,16 @@ def evaluate_sequences(name, batch_lengths):
     ],
 )
 @pytest.mark.parametrize("name", SELECT_FUNCTIONS)
-def test_metrics_are_right_if_the_row_count_varies_between_samples(name, batch_lengths):
-    evaluator, expected = evaluate_sequences(name, batch_lengths)
-    assert evaluator.compute_metrics([0])[1] == pytest.approx({"loss": expected, "pooled": expected})
+def test_output_is_refused_if_the_row_count_varies_between_samples(name, batch_lengths):
+    with expect_refusal():
+        evaluate_sequences(name, batch_lengths).compute_metrics([0])
 
 
 @pytest.mark.parametrize("batch_lengths", [[[4], [6, 1, 3, 2]], [[2], [5], [3]]])
 @pytest.mark.parametrize("name", SELECT_FUNCTIONS)
-def test_flattened_output_may_begin_with_a_single_sample(name, batch_lengths):
-    evaluator, expected = evaluate_sequences(name, batch_lengths)
-    assert evaluator.compute_metrics([0])[1]["pooled"] == pytest.approx(expected)
+def test_refused_output_may_begin_with_a_single_sample(name, batch_lengths):
+    with expect_refusal():
+        evaluate_sequences(name, batch_lengths).compute_metrics([0])
 
 
 @pytest.mark.parametrize(
@@ -464,8 +413,8 @@ def test_flattened_output_may_begin_with_a_single_sample(name, batch_lengths):
 )
 @pytest.mark.parametrize("name", SELECT_FUNCTIONS)
 def test_output_length_may_first_vary_in_a_later_batch(name, batch_lengths):
-    evaluator, expected = evaluate_sequences(name, batch_lengths)
-    assert evaluator.compute_metrics([0])[1]["pooled"] == pytest.approx(expected)
+    with expect_refusal():
+        evaluate_sequences(name, batch_lengths).compute_metrics([0])
 
 
 def sort_rows(scores):
@@ -487,16 +436,16 @@ SORTED_RECIPES = {
 
 
 @pytest.mark.parametrize("name", SORTED_RECIPES)
-def test_metrics_are_right_if_the_model_sorts_its_batch(monkeypatch, name):
-    assert_metrics_of_single_pass(monkeypatch, SORTED_RECIPES[name], [[0, 1, 2], [3, 4, 5]])
+def test_output_is_refused_if_the_model_sorts_its_batch(monkeypatch, name):
+    assert_refused(monkeypatch, SORTED_RECIPES[name], [[0, 1, 2], [3, 4, 5]])
 
 
-def test_large_output_may_be_sorted(monkeypatch):
+def test_large_sorted_output_is_refused(monkeypatch):
     recipe = (
         lambda x: (sort_rows(x)[0][..., None].repeat(1, 1, 2**17), x[:, 0]),
         lambda x, y: cross_entropy(x[0][..., 0], y[x[1].argsort()]),
     )
-    assert_metrics_of_single_pass(monkeypatch, recipe, [[0, 1, 2], [3, 4, 5]])
+    assert_refused(monkeypatch, recipe, [[0, 1, 2], [3, 4, 5]])
 
 
 @pytest.mark.parametrize("name", ["indices", "keys"])
@@ -508,7 +457,7 @@ def test_probes_leave_the_activations_of_an_in_place_model_unchanged(monkeypatch
 
     build_server_model = RecipeTask.build_server_model
     monkeypatch.setattr(RecipeTask, "build_server_model", build_in_place_model)
-    assert_metrics_of_single_pass(monkeypatch, SORTED_RECIPES[name], [[0, 1, 2], [3, 4, 5]])
+    assert_refused(monkeypatch, SORTED_RECIPES[name], [[0, 1, 2], [3, 4, 5]])
 
 
 @pytest.mark.parametrize("later_labels", [[0, 1, 0], [1, 0, 1, 1]])
@@ -526,18 +475,18 @@ def test_indices_may_select_no_row_of_the_first_batch(later_labels, returns_none
     labels = torch.tensor([0, 0, 0, 0, *later_labels])
     rows = torch.randn(len(labels), CUT, generator=torch.Generator().manual_seed(0))
     rows[:, 0] = labels
-    for batch in zip(rows.split(4), labels.split(4), strict=True):
-        evaluator.add_rows(0, *map(encode_tensor, batch))
-    expected = compute_loss(run_model(rows), labels).item()
-    assert evaluator.compute_metrics([0])[1] == pytest.approx({"loss": expected, "pooled": expected})
+    with expect_refusal():
+        for batch in zip(rows.split(4), labels.split(4), strict=True):
+            evaluator.add_rows(0, *map(encode_tensor, batch))
+        evaluator.compute_metrics([0])
 
 
 def test_sort_indices_may_begin_with_a_single_sample(monkeypatch):
-    assert_metrics_of_single_pass(monkeypatch, SORTED_RECIPES["indices"], [[0], [1, 2, 3, 4]])
+    assert_refused(monkeypatch, SORTED_RECIPES["indices"], [[0], [1, 2, 3, 4]])
 
 
 def test_sorted_output_without_indices_may_begin_with_equal_keys(monkeypatch):
-    assert_metrics_of_single_pass(monkeypatch, SORTED_RECIPES["keys"], [[0, 0], [1, 2, 3], [4, 5]])
+    assert_refused(monkeypatch, SORTED_RECIPES["keys"], [[0, 0], [1, 2, 3], [4, 5]])
 
 
 @pytest.mark.parametrize("is_sorted", [False, True])
@@ -547,7 +496,7 @@ def test_noise_does_not_hide_a_sort(monkeypatch, batch_rows, is_sorted):
         return x, (sort_rows(x)[0] if is_sorted else x) + torch.randn_like(x) * 100
 
     recipe = run_model, lambda x, y: cross_entropy(x[0], y)
-    assert assert_metrics_of_single_pass(monkeypatch, recipe, batch_rows).needs_single_pass() == is_sorted
+    (assert_refused if is_sorted else assert_metrics_of_one_pass)(monkeypatch, recipe, batch_rows)
 
 
 @pytest.mark.parametrize("noise_scale", [0, 1])
@@ -559,16 +508,7 @@ def test_large_column_does_not_hide_a_sorted_one(monkeypatch, batch_rows, column
         return torch.cat(columns, 1)
 
     recipe = run_model, lambda x, y: cross_entropy(x[:, :CLASSES], y[x[:, CLASSES].argsort()])
-    assert assert_metrics_of_single_pass(monkeypatch, recipe, batch_rows).needs_single_pass()
-
-
-def test_grouped_loss_gets_the_sort_indices_of_its_group(monkeypatch):
-    for module in ("pooled_metrics", "grouped_loss"):
-        monkeypatch.setattr(f"gpsl.replica.trainer.evaluation.{module}.MAX_GROUP_ROWS", 2)
-    monkeypatch.setattr(
-        "gpsl.replica.trainer.evaluation.pooled_metrics.has_superlinear_memory", lambda *_: True
-    )
-    assert_metrics_of_single_pass(monkeypatch, SORTED_RECIPES["indices"], [[0, 1, 2], [3, 4, 5]])
+    assert_refused(monkeypatch, recipe, batch_rows)
 
 
 CONCATENATED_FUNCTIONS = {
@@ -581,24 +521,20 @@ CONCATENATED_FUNCTIONS = {
     "rounded constant": lambda x: torch.tensor([1.0, 1e-4]) + 1e-7 * torch.arange(len(x))[:, None],
 }
 BATCH_DEPENDENT_FUNCTIONS = {
-    "batch statistics": lambda x: x - x.mean(0),
     "earlier rows": lambda x: x.cumsum(0),
-    "ranks": lambda x: (x[:, :1] > x[:, 0]).sum(1),
     "count": lambda x: torch.tensor(len(x)),
-    "third largest": lambda x: x[:, 0] - x[:, 0].topk(3).values[-1],
 }
 
 
 @pytest.mark.parametrize("name", CONCATENATED_FUNCTIONS)
-def test_random_rounded_or_constant_output_needs_no_single_pass(monkeypatch, name):
+def test_random_rounded_or_constant_output_is_accepted(monkeypatch, name):
     recipe = lambda x: (x, CONCATENATED_FUNCTIONS[name](x)), lambda x, y: cross_entropy(x[0], y)
-    evaluator = assert_metrics_of_single_pass(monkeypatch, recipe, [[0, 1, 2, 3, 4], [5, 0]])
-    assert not evaluator.needs_single_pass()
+    assert_metrics_of_one_pass(monkeypatch, recipe, [[0, 1, 2, 3, 4], [5, 0]])
 
 
-def test_output_may_have_sampled_classes(monkeypatch):
+def test_random_integers_are_refused_since_they_may_be_indices(monkeypatch):
     recipe = lambda x: (x, torch.randint(10**6, (len(x), 9))), lambda x, y: cross_entropy(x[0], y)
-    assert_metrics_of_single_pass(monkeypatch, recipe, [[0, 1, 2, 3, 4], [5, 0]])
+    assert_refused(monkeypatch, recipe, [[0, 1, 2, 3, 4], [5, 0]])
 
 
 def test_rounding_may_change_the_predicted_class_of_one_row():
@@ -611,14 +547,14 @@ def test_rounding_may_change_the_predicted_class_of_one_row():
     rows = torch.randn(5, CUT, generator=torch.Generator().manual_seed(0))
     rows[-1] = 0
     evaluator.add_rows(0, encode_tensor(rows), encode_tensor(torch.zeros(5).long()))
-    assert not evaluator.needs_single_pass()
+    assert "loss" in evaluator.compute_metrics([0])[1]
 
 
 @pytest.mark.parametrize("name", BATCH_DEPENDENT_FUNCTIONS)
-def test_batch_dependent_output_is_that_of_a_single_pass(monkeypatch, name):
+def test_output_that_depends_on_the_order_or_size_of_the_batch_is_refused(monkeypatch, name):
     function = BATCH_DEPENDENT_FUNCTIONS[name]
     recipe = lambda x: (x, function(x)), lambda x, y: cross_entropy(x[0], y) + x[1].square().sum()
-    assert_metrics_of_single_pass(monkeypatch, recipe, [[0, 1, 2], [3, 4, 5]])
+    assert_refused(monkeypatch, recipe, [[0, 1, 2], [3, 4, 5]])
 
 
 COLUMN_FUNCTIONS = {
@@ -633,7 +569,7 @@ COLUMN_FUNCTIONS = {
 
 
 @pytest.mark.parametrize("name", COLUMN_FUNCTIONS)
-def test_one_batch_dependent_column_among_many_is_that_of_a_single_pass(name):
+def test_batch_dependent_column_keeps_the_values_of_a_plain_loop(name):
     for seed in range(6):
         generator = torch.Generator().manual_seed(seed)
 
@@ -649,23 +585,15 @@ def test_one_batch_dependent_column_among_many_is_that_of_a_single_pass(name):
         evaluator = build_evaluator(run_model, compute_loss)
         for index, batch in enumerate(zip(rows.split(counts), labels.split(counts), strict=True)):
             evaluator.add_rows(index // 2, *map(encode_tensor, batch))
-        expected = compute_loss(run_model(rows), labels).item()
+        batches = [batch for reply in rows.split(counts) for batch in reply.split(BATCH_SIZE)]
+        outputs = [run_model(x if len(x) > 1 else x.repeat(2, 1))[: len(x)] for x in batches]
+        expected = compute_loss(torch.cat(outputs), labels).item()
         assert evaluator.compute_metrics(range(3))[1]["pooled"] == pytest.approx(expected, rel=1e-5), seed
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bfloat16 layers round by as much")
-@pytest.mark.parametrize("function", [lambda x: x - 0.002 * x.mean(0), lambda x: x * (1 + 0.005 * len(x))])
-def test_small_dependence_on_the_batch_is_no_rounding(function):
-    evaluator = build_evaluator(function, lambda x, y: cross_entropy(x, y))
-    rows = torch.randn(12, CUT, generator=torch.Generator().manual_seed(0))
-    evaluator.add_rows(0, encode_tensor(rows[:7]), encode_tensor(torch.zeros(7).long()))
-    evaluator.add_rows(0, encode_tensor(rows[7:]), encode_tensor(torch.zeros(5).long()))
-    assert evaluator.needs_single_pass()
 
 
 @pytest.mark.parametrize("has_autocast", [False, True])
 @pytest.mark.parametrize("seed", range(4))
-def test_rounding_of_a_packed_lstm_needs_no_single_pass(seed, has_autocast):
+def test_rounding_of_a_packed_lstm_is_accepted(seed, has_autocast):
     torch.manual_seed(seed)
     lstm, head = nn.LSTM(CUT, 64, 2), nn.Linear(64, CLASSES)
 
@@ -680,10 +608,10 @@ def test_rounding_of_a_packed_lstm_needs_no_single_pass(seed, has_autocast):
     evaluator = build_evaluator(run_model, lambda x, y: cross_entropy(x, y))
     for client in range(12):
         evaluator.add_rows(client, encode_tensor(torch.randn(9, CUT)), encode_tensor(torch.zeros(9).long()))
-    assert not evaluator.needs_single_pass()
+    assert "loss" in evaluator.compute_metrics([0])[1]
 
 
-def test_bfloat16_rounding_before_a_float32_layer_needs_no_single_pass():
+def test_bfloat16_rounding_before_a_float32_layer_is_accepted():
     torch.manual_seed(0)
     head = nn.Linear(CUT, CLASSES)
 
@@ -695,7 +623,7 @@ def test_bfloat16_rounding_before_a_float32_layer_needs_no_single_pass():
     evaluator = build_evaluator(run_model, lambda x, y: cross_entropy(x, y))
     for client in range(12):
         evaluator.add_rows(client, encode_tensor(torch.randn(9, CUT)), encode_tensor(torch.zeros(9).long()))
-    assert not evaluator.needs_single_pass()
+    assert "loss" in evaluator.compute_metrics([0])[1]
 
 
 @pytest.mark.parametrize("has_selection", [False, True])
@@ -722,26 +650,11 @@ def test_mask_may_select_at_most_one_row_of_the_first_batch(monkeypatch, first_l
         return rows + 1e-6 * len(rows) if rows.is_floating_point() else rows  # As a kernel's rounding.
 
     monkeypatch.setitem(SELECT_FUNCTIONS, "rare", select_rows)
-    evaluator, expected = evaluate_sequences("rare", [first_lengths, [1, 0, 1, 1], [0, 1]])
-    assert evaluator.compute_metrics([0])[1]["pooled"] == pytest.approx(expected, rel=1e-4)
+    with expect_refusal():
+        evaluate_sequences("rare", [first_lengths, [1, 0, 1, 1], [0, 1]]).compute_metrics([0])
 
 
-def test_metric_check_limits_the_bytes_of_a_pairwise_output(monkeypatch):
-    def compute_metrics(_, outputs, __):
-        sizes.append(outputs.nbytes)
-        raise RuntimeError("invalid metric")
-
-    sizes = []
-    monkeypatch.setattr("gpsl.replica.trainer.evaluation.metric_check.MAX_REPEATED_BYTES", 2**16)
-    monkeypatch.setattr(RecipeTask, "compute_metrics", compute_metrics)
-    monkeypatch.setitem(RECIPES, "custom", (PAIRWISE_FUNCTIONS["matrix"], lambda x, _: x.mean()))
-    run = build_run(RecipeTask, recipe="custom")
-    with pytest.raises(TrainerFailedError, match="invalid metric"):
-        run.train_window(run.batches[:1])
-    assert sizes[0] < max(sizes) <= 2**16
-
-
-def assert_metrics_of_single_pass(monkeypatch, recipe, batch_rows):
+def assert_metrics_of_one_pass(monkeypatch, recipe, batch_rows):
     monkeypatch.setitem(RECIPES, "custom", recipe)
     run = build_run(RecipeTask, recipe="custom")
     run.train_window(run.batches[:1])
@@ -758,3 +671,12 @@ def assert_metrics_of_single_pass(monkeypatch, recipe, batch_rows):
         metrics = evaluator.compute_metrics(clients)[1]
         assert metrics == pytest.approx({"loss": expected, "pooled": expected}, rel=1e-5)
     return evaluator
+
+
+def expect_refusal():
+    return pytest.raises((TaskError, TrainerFailedError), match=r"or define Task\.select_metric_inputs")
+
+
+def assert_refused(monkeypatch, recipe, batch_rows):
+    with expect_refusal():
+        assert_metrics_of_one_pass(monkeypatch, recipe, batch_rows)

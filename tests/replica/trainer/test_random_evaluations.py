@@ -1,13 +1,7 @@
-"""For any layout, batching and order of replies, the metrics are those of one pass on all samples."""
+"""For any layout, batching and order of replies, the metrics are those of one pass, or are refused."""
 
-import contextlib
-import errno
-import os
 import random
 import resource
-import tempfile
-from pathlib import Path
-from unittest.mock import Mock
 
 import pytest
 import torch
@@ -137,7 +131,7 @@ class EvaluationDriver:
 
 
 @pytest.mark.parametrize("layout", [*LAYOUTS, "padded with state", "packed with state"])
-def test_metrics_equal_those_of_one_pass(layout):
+def test_metrics_equal_those_of_one_pass_unless_they_are_refused(layout):
     for seed in range(15):
         generator = random.Random(seed)
 
@@ -147,7 +141,11 @@ def test_metrics_equal_those_of_one_pass(layout):
 
         counts = [generator.randint(1, 3) for _ in range(generator.randint(1, 4))]
         replies = build_replies(generator, [[draw_lengths() for _ in range(count)] for count in counts])
-        result = (driver := EvaluationDriver(layout)).evaluate_replies(replies)
+        try:
+            result = (driver := EvaluationDriver(layout)).evaluate_replies(replies)
+        except RuntimeError as error:
+            assert "cannot concatenate" in str(error) and not layout.startswith("padded"), seed
+            continue
         groups = [replies, *([x for x in replies if x[0] == client] for client in range(len(counts)))]
         for actual, group in zip((result, *result.clients), groups, strict=True):
             expected = driver.compute_expected_loss(group)
@@ -165,13 +163,14 @@ def test_sample_rows_and_selected_inputs_may_exceed_the_limit(layout, task_class
 
 
 @pytest.mark.parametrize("layout", ["packed", "sorted"])
-def test_other_layouts_fail_above_the_limit(layout):
-    with pytest.raises(RuntimeError, match=r"max_in_flight_bytes.*select_metric_inputs"):
+def test_other_layouts_are_refused(layout):
+    with pytest.raises(RuntimeError, match=r"cannot concatenate.*select_metric_inputs"):
         EvaluationDriver(layout).evaluate_replies(build_large_replies())
 
 
-@pytest.mark.parametrize("layout", ["padded", "time-major"])
-def test_metrics_above_the_available_memory_fail_without_omitting_a_client(monkeypatch, layout):
+def test_metrics_above_the_available_memory_fail_without_omitting_a_client(monkeypatch):
+    layout = "padded"
+
     def allocate_memory(row_count):
         return torch.empty(2**32 * (row_count > 8), dtype=torch.uint8)  # Its pages are never touched.
 
@@ -202,67 +201,3 @@ def test_selection_that_raises_omits_only_that_client():
     next(labels for client, _, labels in replies if client == 1)[:, 0] = 1
     result = EvaluationDriver("packed", SelectingTask).evaluate_replies(replies)
     assert (result.missing_clients, result.sample_count) == ([1], 2)
-
-
-@pytest.fixture
-def list_open_files(monkeypatch, tmp_path):
-    """Make every evaluation use a file, and return a function that lists the descriptors of those files."""
-
-    def list_descriptors():
-        paths = []
-        for path in Path("/proc/self/fd").iterdir():
-            with contextlib.suppress(FileNotFoundError):
-                paths += [path] * path.readlink().is_relative_to(tmp_path)
-        return paths
-
-    EvaluationDriver("padded")  # PyTorch creates a temporary directory for its first optimizer.
-    monkeypatch.setattr("gpsl.replica.trainer.evaluation.activation_store.MAX_MEMORY_BYTES", 1)
-    monkeypatch.setattr("gpsl.replica.trainer.evaluation.evaluator.RESERVED_DISK_BYTES", 0)
-    monkeypatch.setattr(tempfile, "tempdir", str(tmp_path))
-    return list_descriptors
-
-
-@pytest.mark.parametrize("ending", ["finish", "failure", "limit"])
-def test_activation_file_is_unnamed_encrypted_and_released(list_open_files, tmp_path, ending):
-    driver = EvaluationDriver("padded" if ending == "limit" else "packed")
-    driver.send_rows(replies := build_large_replies()[:2])
-    (path,) = list_open_files()
-    content = path.read_bytes()
-    assert len(content) > replies[0][1].nbytes and bytes(encode_tensor(replies[0][1][0, :4])) not in content
-    assert not any(tmp_path.iterdir())
-    if ending == "finish":
-        expected = driver.compute_expected_loss(replies)
-        assert driver.evaluate_replies([]).metrics["loss"] == pytest.approx(expected)
-    elif ending == "failure":
-        with pytest.raises(RuntimeError, match="greater than 0"):
-            driver.send_rows(build_replies(random.Random(0), [[[0, 1]]]))
-    else:
-        driver.send_rows(build_large_replies())
-    assert not list_open_files()
-
-
-def test_activations_of_a_client_that_forbids_storage_stay_in_memory(list_open_files):
-    driver, replies = EvaluationDriver("packed"), build_large_replies()[:2]
-    for client, *tensors in replies:
-        driver.send_request(messages.EvaluateRows(1, client, *map(encode_tensor, tensors), allows_disk=False))
-    assert not list_open_files()
-    assert driver.evaluate_replies([]).metrics["loss"] == pytest.approx(driver.compute_expected_loss(replies))
-
-
-def test_selection_stores_no_activations(list_open_files):
-    (driver := EvaluationDriver("batch-major mask", SelectingTask)).send_rows(build_large_replies()[:2])
-    assert not list_open_files() and driver.evaluate_replies([]).sample_count == 32
-
-
-@pytest.mark.parametrize("cause", ["bytes are free", "No space left"])
-def test_full_disk_fails_only_an_evaluation_that_needs_the_activations(monkeypatch, list_open_files, cause):
-    if cause == "bytes are free":
-        monkeypatch.setattr("gpsl.replica.trainer.evaluation.evaluator.RESERVED_DISK_BYTES", 2**62)
-    else:
-        error = OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
-        monkeypatch.setattr(tempfile.SpooledTemporaryFile, "flush", Mock(side_effect=error))
-    (driver := EvaluationDriver("padded")).send_rows(replies := build_large_replies()[:2])
-    assert not list_open_files()
-    assert driver.evaluate_replies([]).metrics["loss"] == pytest.approx(driver.compute_expected_loss(replies))
-    with pytest.raises(RuntimeError, match=f"TMPDIR.*{cause}"):
-        EvaluationDriver("packed").evaluate_replies(replies)

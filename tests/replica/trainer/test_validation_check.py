@@ -184,8 +184,8 @@ def test_evaluation_names_a_metric_that_is_nan():
 def test_trainer_releases_the_rows_of_an_unfinished_evaluation():
     run = train_first_step({})
     run.send_request(messages.BeginEvaluation(1, run.layout, DIGEST))
-    store = run.trainer._evaluator._rows.store
-    assert run.send_request(messages.EndEvaluation()) == [] and store._file.closed
+    assert run.trainer._evaluator._rows
+    assert run.send_request(messages.EndEvaluation()) == [] and run.trainer._evaluator._rows is None
     assert evaluate_first_batch(run).sample_count == len(run.batches[0][1])
 
 

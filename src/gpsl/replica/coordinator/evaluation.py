@@ -234,8 +234,7 @@ class Evaluation:
                     *rows,
                     layout.label,
                     is_first,
-                    reply.sample_keys,
-                    self._allows_disk(client),
+                    reply.sample_keys if self._allows_disk(client) else b"",
                 )
             )
         else:

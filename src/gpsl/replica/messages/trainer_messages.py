@@ -128,8 +128,6 @@ class EvaluateRows(Message):
     is_first: bool = False
     """Whether the rows replace the client's earlier ones."""
     sample_keys: bytes = b""
-    allows_disk: bool = True
-    """The client's `allows_row_storage`."""
 
 
 class FinishEvaluation(Message):

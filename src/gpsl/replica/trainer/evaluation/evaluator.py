@@ -18,7 +18,6 @@ from gpsl.model.task import Task
 from gpsl.model.tensors import decode_rows
 from gpsl.replica.messages import trainer_messages as messages
 from gpsl.replica.trainer.cpu.threads import set_trainer_threads
-from gpsl.replica.trainer.evaluation.activation_store import ActivationStore
 from gpsl.replica.trainer.evaluation.evaluation_model import EvaluationModel
 from gpsl.replica.trainer.evaluation.pooled_metrics import PooledMetrics
 from gpsl.replica.trainer.evaluation.result_encoding import encode_sample_results
@@ -29,9 +28,6 @@ from gpsl.storage.blobs import BlobError
 from gpsl.transport.shared_buffer import build_blob
 
 logger = logging.getLogger(__name__)
-
-RESERVED_DISK_BYTES, RESERVED_STATE_COUNT = 2**31, 8
-"""The stored activations leave the log this much disk space, and that of this many model states."""
 
 
 def has_validation(task: Task) -> bool:
@@ -64,13 +60,7 @@ class Evaluator:
                 case messages.EvaluateRows():
                     if request.is_first:
                         self._get_rows().clients.pop(request.client, None)
-                    self.add_rows(
-                        request.client,
-                        request.activations,
-                        request.labels,
-                        request.label_type,
-                        request.allows_disk,
-                    )
+                    self.add_rows(request.client, request.activations, request.labels, request.label_type)
                     self._get_rows().clients[request.client].sample_keys += request.sample_keys
                     return messages.RowsEvaluated(request.evaluation_id, request.client)
                 case messages.FinishEvaluation():
@@ -90,7 +80,7 @@ class Evaluator:
             if _is_out_of_memory(error):
                 detail = (
                     "validation exceeds the leader's available memory; reduce each batch's outputs in "
-                    f"Task.select_metric_inputs, which also avoids a single pass on all samples ({detail})"
+                    f"Task.select_metric_inputs ({detail})"
                 )
             return messages.EvaluationFailed(request.evaluation_id, detail)
 
@@ -98,27 +88,18 @@ class Evaluator:
         """Begin an evaluation. Return its client-side weights, and their version unless it is the newest."""
         self.discard_rows()
         self._layout, weights = layout, self._model.load_state(state, layout)
-        reserved_bytes = RESERVED_DISK_BYTES + RESERVED_STATE_COUNT * len(state)
-        store = ActivationStore(self._training.max_in_flight_bytes, reserved_bytes)
-        self._rows = ValidationRows(self._model, store, layout.activation, self._training.batch_size)
+        self._rows = ValidationRows(self._model, layout.activation, self._training.batch_size)
         return weights
 
     def add_rows(
-        self,
-        client: int,
-        activations: memoryview,
-        labels: memoryview,
-        label_type: RowType | None = None,
-        allows_disk: bool = True,
+        self, client: int, activations: memoryview, labels: memoryview, label_type: RowType | None = None
     ) -> None:
         self._pooled_metrics, label_type = None, label_type or self._layout.label
         with self._model.isolate_from_training():
-            self._get_rows().add_rows(client, activations, decode_rows(labels, label_type), allows_disk)
+            self._get_rows().add_rows(client, activations, decode_rows(labels, label_type))
 
     def discard_rows(self) -> None:
-        """End the evaluation, if there is one, and release its activations."""
-        if self._rows:
-            self._rows.store.discard_rows("the evaluation has ended")
+        """End the evaluation, if there is one, and release its outputs."""
         self._rows = self._pooled_metrics = None
 
     def compute_metrics(self, clients: Iterable[int]) -> tuple[int, dict[str, float]]:
@@ -127,19 +108,11 @@ class Evaluator:
             sample_count, values = self._pool_rows().compute_values(clients)
         return sample_count, _select_finite(values)
 
-    def needs_single_pass(self) -> bool:
-        """Return whether the outputs for the rows so far cannot be concatenated."""
-        with self._model.isolate_from_training():
-            return self._pool_rows().needs_single_pass
-
     def count_max_copies(self, client: int, max_bytes: int) -> int:
         """Return for how many copies of the rows of `client` the metrics' tensors fit in `max_bytes`."""
-        batches, pooled = self._get_rows().clients[client].batches, self._pooled_metrics
+        batches = self._get_rows().clients[client].batches
         byte_count = sum(x.nbytes for b in batches for x in (*b.outputs.leaves, b.labels) if x is not None)
-        if pooled and pooled.needs_single_pass:
-            byte_count += sum(len(batch.extent) for batch in batches)
-        copy_count: int = max_bytes // max(byte_count, 1)
-        return math.isqrt(copy_count) if pooled and pooled.has_pairwise_output else copy_count
+        return int(max_bytes // max(byte_count, 1))
 
     def _get_rows(self) -> ValidationRows:
         if self._rows is None:

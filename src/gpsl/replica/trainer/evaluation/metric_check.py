@@ -34,11 +34,6 @@ class _EmptyOperandMonitor(TorchFunctionMode):
 
 def check_metrics(evaluator: Evaluator, row_count: int) -> None:
     """`evaluator` holds `row_count` rows of client 0. PyTorch raises `RuntimeError` for too few rows too."""
-    if evaluator.needs_single_pass():
-        logger.warning(
-            "the server model's outputs cannot be concatenated, so an evaluation runs one forward pass on "
-            "all samples, and fails above training.max_in_flight_bytes; Task.select_metric_inputs avoids that"
-        )
     try:
         _compute_repeated_metrics(evaluator, 1)
     except RuntimeError as error:

@@ -1,6 +1,6 @@
 """Decides whether the outputs of an evaluation's batches can be combined, from passes on reordered rows.
 
-The evidence consists of maxima, integer sums and sets, so the order of the batches has no effect.
+The evidence consists of maxima and sets, so the order of the batches has no effect.
 See journal/decisions/validation-output-check.md.
 """
 
@@ -18,12 +18,6 @@ from gpsl.model.tensors import encode_tensor
 _TOLERANCE = 1 / 16
 """A row of another sample differs by about the distance between samples, and a rounded one by much less."""
 _FLOAT32_TOLERANCE = 1e-5
-_MAX_CHANGED_FRACTION = 1 / 4
-"""The rounding for another batch size may change some values entirely, such as the result of an argmax."""
-_MAX_COLUMN_CHANGED_FRACTION = 3 / 4
-"""One of many columns may be rounded differently in several samples, but not in nearly all."""
-_MIN_SIZE_RATIO = 1.5
-"""Between two batch sizes that are closer, a dependence on the size may be within `_TOLERANCE`."""
 _ZERO = torch.zeros((), device="cpu")
 
 
@@ -54,37 +48,21 @@ class _Evidence:
     """None stands for a pass without one row for each sample."""
     contents: set[object] = field(default_factory=set)
     is_scalar: bool = True
-    is_random: bool = False
     max_errors: torch.Tensor = _ZERO
     """For each column, between two rows of one sample in batches of equal size."""
     max_distances: torch.Tensor = _ZERO
     """For each column, between the rows of two samples."""
-    changed_count: int = 0
-    """Of the `compared_count` values that were computed again beside other samples."""
-    compared_count: int = 0
-    column_changed_counts: torch.Tensor = _ZERO
-    """For each column, of the `resized_count` samples that were computed again at another batch size."""
-    resized_count: int = 0
 
     def merge_evidence(self, other: "_Evidence") -> None:
         self.row_shapes |= other.row_shapes
         self.contents |= other.contents
         self.is_scalar &= other.is_scalar
-        self.is_random |= other.is_random
         if len(self.row_shapes) == 1:
             self.record_errors(other.max_errors, other.max_distances)
-            self.record_resized_rows(other.column_changed_counts, other.resized_count)
-        self.changed_count += other.changed_count
-        self.compared_count += other.compared_count
 
     def record_errors(self, errors: torch.Tensor, distances: torch.Tensor) -> None:
         self.max_errors = self.max_errors.maximum(errors)
         self.max_distances = self.max_distances.maximum(distances)
-
-    def record_resized_rows(self, changed_counts: torch.Tensor, row_count: int) -> None:
-        if changed_counts.any():
-            self.column_changed_counts = self.column_changed_counts.int() + changed_counts.int()
-        self.resized_count += row_count
 
     def classify_shape(self) -> OutputKind | None:
         if len(self.row_shapes) == 1 and None not in self.row_shapes:
@@ -94,11 +72,7 @@ class _Evidence:
         return OutputKind.SCALAR if self.is_scalar else None
 
     def follows_samples(self) -> bool:
-        is_independent = self.is_random or (
-            self.changed_count <= _MAX_CHANGED_FRACTION * self.compared_count
-            and int(self.column_changed_counts.max()) <= _MAX_COLUMN_CHANGED_FRACTION * self.resized_count
-        )
-        return is_independent and bool((self.max_errors <= _TOLERANCE * self.max_distances).all())
+        return bool((self.max_errors <= _TOLERANCE * self.max_distances).all())
 
 
 class OutputCheck:
@@ -164,50 +138,19 @@ class OutputCheck:
                 _measure_distances(outputs.leaves[index], expected, non_finite_distance=0),
             )
 
-    def compare_kept_rows(
-        self, outputs: Outputs, replaced: Outputs, is_replaced: torch.Tensor, random_indices: set[int]
-    ) -> None:
+    def compare_kept_rows(self, outputs: Outputs, replaced: Outputs, is_replaced: torch.Tensor) -> None:
         """The replaced rows have other samples but equal noise, so they give the distance between samples."""
         for index in self._list_row_indices():
             expected, actual, evidence = outputs.leaves[index], replaced.leaves[index], self._evidence[index]
-            evidence.is_random |= index in random_indices
             evidence.record_errors(
                 _measure_distances(actual[~is_replaced], expected[~is_replaced]),
                 _measure_distances(actual[is_replaced], expected[is_replaced], non_finite_distance=0),
             )
 
-    def compare_first_rows(self, batches: list[Outputs], joint: Outputs) -> None:
-        """`joint` is the result of one pass on the first sample of each of `batches`.
-
-        The first of `batches`, and the last of more than two, recur in other passes.
-        """
-        for index in self._list_row_indices():
-            expected, evidence = torch.stack([x.leaves[index][0] for x in batches]), self._evidence[index]
-            is_changed = joint.leaves[index] != expected
-            if expected.is_floating_point() or expected.is_complex():
-                tolerance = _TOLERANCE * expected.abs().nan_to_num(0, 0).mean()
-                is_changed = (joint.leaves[index] - expected).abs() > tolerance
-            evidence.changed_count += int(is_changed.sum())
-            evidence.compared_count += is_changed.numel()
-            for row in range(1, max(2, len(batches) - 1)):
-                sizes = len(batches), len(batches[row].leaves[index])
-                if max(sizes) >= _MIN_SIZE_RATIO * min(sizes):
-                    evidence.record_resized_rows(_find_changes(expected[row], joint.leaves[index][row]), 1)
-
     def _list_row_indices(self) -> list[int]:
         if not self.has_combinable_shapes:
             return []
         return [index for index, x in self._evidence.items() if x.classify_shape() is OutputKind.ROWS]
-
-
-def _find_changes(expected: torch.Tensor, actual: torch.Tensor) -> torch.Tensor:
-    """Return, for each column of one row, whether it differs on the scale of its own value."""
-    if not (expected.numel() and (expected.is_floating_point() or expected.is_complex())):
-        return (actual != expected).flatten()
-    tolerance = _FLOAT32_TOLERANCE * min(1.0, float(expected.abs().nan_to_num().max()))
-    return ~torch.isclose(
-        actual.to(expected.dtype), expected, _TOLERANCE, tolerance, equal_nan=True
-    ).flatten()
 
 
 def _measure_distances(

@@ -19,31 +19,28 @@ from gpsl.replica.trainer.evaluation.grouped_loss import (
     has_superlinear_memory,
 )
 from gpsl.replica.trainer.evaluation.output_check import OutputKind, Outputs
-from gpsl.replica.trainer.evaluation.validation_rows import Batch, ValidationRows, has_divergence
-
-MAX_PAIRWISE_SAMPLES = 16_384
-"""An output with a float32 value for each pair of this many samples takes 1 GiB."""
+from gpsl.replica.trainer.evaluation.validation_rows import (
+    Batch,
+    ValidationRows,
+    build_pooling_error,
+    has_divergence,
+)
 
 
 class PooledMetrics:
     def __init__(self, model: EvaluationModel, rows: ValidationRows) -> None:
-        """Raise `TaskError` if no client's result would be right, or if a single pass exceeds a limit."""
+        """Raise `TaskError` if no client's result would be right."""
         self._model, self._rows = model, rows
-        self.needs_single_pass = self.has_pairwise_output = False
         model.check_constants()
         if rows.has_selection or not rows.clients:
             self._restore_state = model.save_state()
             return
         check, first_row = rows.finish_check(), rows.clients[min(rows.clients)].first_row
-        kinds = check.list_kinds()
-        self._kinds, self.needs_single_pass = kinds or [], kinds is None
-        self._has_batch_term = check.has_auxiliary_loss or OutputKind.SCALAR in self._kinds
-        if self.needs_single_pass:
-            rows.require_activations()
-            self._check_pairwise_output(first_row)
-        else:
-            model.run_forward_pass(torch.stack([first_row] * 2))  # The loss may read what any pass stores.
-            self._restore_state = model.save_state()
+        if (kinds := check.list_kinds()) is None:
+            raise build_pooling_error()
+        self._kinds, self._has_batch_term = kinds, check.has_auxiliary_loss or OutputKind.SCALAR in kinds
+        model.run_forward_pass(torch.stack([first_row] * 2))  # The loss may read what any pass stores.
+        self._restore_state = model.save_state()
 
     def compute_values(self, clients: Iterable[int]) -> tuple[int, dict[str, float]]:
         """Return the number of samples of `clients`, and the metrics of all those samples together."""
@@ -60,8 +57,7 @@ class PooledMetrics:
             self._restore_state()
             loss, (outputs, labels) = _average_losses(batches), _concatenate_selections(batches).copy_tree()
         else:
-            pool_batches = self._run_single_pass if self.needs_single_pass else self._combine_batches
-            loss, pooled = pool_batches(batches, labels)
+            loss, pooled = self._combine_batches(batches, labels)
             outputs = pooled.structure.unflatten(pooled.leaves)
         self._model.seed_generators("metrics")
         metrics: dict[str, Any] = {"loss": loss, **self._model.task.compute_metrics(outputs, labels)}
@@ -78,7 +74,7 @@ class PooledMetrics:
             row_leaves = [leaf is not None for leaf in selection.leaves]
             if all(x is None or x.shape[:1] == b.labels.shape[:1] for b in batches for x in b.outputs.leaves):
                 return selection.structure.unflatten(selection.leaves), row_leaves
-        elif not self.needs_single_pass:
+        else:
             leaves = [_combine_leaves(batches, index, kind) for index, kind in enumerate(self._kinds)]
             inputs = batches[0].outputs.structure.unflatten(leaves), torch.cat([x.labels for x in batches])
             return inputs, [*(kind is OutputKind.ROWS for kind in self._kinds), True]
@@ -86,30 +82,6 @@ class PooledMetrics:
             "the arguments of compute_metrics do not have one row for each sample; return such tensors from "
             "Task.select_metric_inputs"
         )
-
-    def _check_pairwise_output(self, row: torch.Tensor) -> None:
-        """Four times the samples give 16 times the pairs."""
-        with contextlib.suppress(Exception):  # The model may need more rows.
-            few, many = (self._model.run_forward_pass(torch.stack([row] * count)).leaves for count in (3, 12))
-            pairs = [(x, y) for x, y in zip(few, many, strict=False) if x is not None and y is not None]
-            self.has_pairwise_output = any(y.numel() > 6 * x.numel() for x, y in pairs)
-        sample_count = sum(len(x.labels) for stored in self._rows.clients.values() for x in stored.batches)
-        if self.has_pairwise_output and sample_count > MAX_PAIRWISE_SAMPLES:
-            raise TaskError(
-                "the server model returns a value for each pair of samples, which allows at most "
-                f"{MAX_PAIRWISE_SAMPLES} validation samples; return embeddings, and pair them in compute_loss"
-            )
-
-    def _run_single_pass(self, batches: list[Batch], labels: torch.Tensor) -> tuple[float, Outputs]:
-        """The outputs of one forward pass need no concatenation, so they may have any layout."""
-        activations = self._rows.read_activations(batches)
-
-        def run_pass(indices: torch.Tensor | slice) -> Outputs:
-            return self._model.run_forward_pass(activations[indices], "metrics")
-
-        loss = None if self.has_pairwise_output else self._compute_grouped_loss(run_pass, labels)
-        outputs = run_pass(slice(None))
-        return self._model.compute_loss(outputs, labels) if loss is None else loss, outputs
 
     def _combine_batches(self, batches: list[Batch], labels: torch.Tensor) -> tuple[float, Outputs]:
         leaves = [_combine_leaves(batches, index, kind) for index, kind in enumerate(self._kinds)]

@@ -13,7 +13,6 @@ from gpsl.host_memory import measure_available_bytes
 from gpsl.ledger.layout import RowType
 from gpsl.model.task import Task
 from gpsl.model.tensors import decode_rows
-from gpsl.replica.trainer.evaluation.activation_store import ActivationStore, Extent
 from gpsl.replica.trainer.evaluation.evaluation_model import EvaluationModel, flatten_outputs
 from gpsl.replica.trainer.evaluation.output_check import OutputCheck, Outputs
 
@@ -28,8 +27,6 @@ class Batch(NamedTuple):
     loss: float
     """Directly after the forward pass, or NaN if it is undefined."""
     copy_count: int = 1
-    extent: Extent = range(0)
-    """Of the activations in the `ActivationStore`."""
     has_loss_error: bool = False
     """Whether `loss` is NaN because `Task.compute_loss` has raised."""
 
@@ -48,20 +45,18 @@ class ClientRows:
 class ValidationRows:
     """Holds the outputs and labels of all clients, because a pooled AUROC needs all of them."""
 
-    def __init__(
-        self, model: EvaluationModel, store: ActivationStore, row_type: RowType, batch_size: int
-    ) -> None:
+    def __init__(self, model: EvaluationModel, row_type: RowType, batch_size: int) -> None:
         self._model, self._batch_size = model, batch_size
-        self.store, self.row_type = store, row_type
+        self._row_type = row_type
         self.clients: dict[int, ClientRows] = {}
         self.has_selection = type(model.task).select_metric_inputs is not Task.select_metric_inputs
         self._unchecked_bytes = 0
 
-    def add_rows(self, client: int, activations: memoryview, labels: torch.Tensor, allows_disk: bool) -> None:
-        batch_bytes = self._batch_size * self.row_type.row_bytes
+    def add_rows(self, client: int, activations: memoryview, labels: torch.Tensor) -> None:
+        batch_bytes = self._batch_size * self._row_type.row_bytes
         for index, batch_labels in enumerate(labels.split(self._batch_size)):
             content = activations[index * batch_bytes : (index + 1) * batch_bytes]
-            rows = decode_rows(content, self.row_type)
+            rows = decode_rows(content, self._row_type)
             stored = self.clients.setdefault(client, ClientRows(rows[0].clone()))
             seed_key = f"{client} {len(stored.batches)}"
             if self.has_selection:
@@ -73,17 +68,16 @@ class ValidationRows:
             outputs = self._model.run_forward_pass(rows, seed_key)
             stored.check.record_pass(outputs, len(rows))
             loss = self._compute_batch_loss(outputs, torch.cat([batch_labels] * copy_count))
-            extent = self.store.append_rows(content, allows_disk)
-            batch = Batch(
-                outputs, batch_labels, math.nan if loss is None else loss, copy_count, extent, loss is None
-            )
+            batch = Batch(outputs, batch_labels, math.nan if loss is None else loss, copy_count, loss is None)
             stored.batches.append(batch)
             self._check_memory([batch])
             if len(batch_labels) > 1:
                 self._check_permutation(stored.check, rows, outputs, seed_key)
-            self._check_first_rows(stored.check, [(stored.first_row, stored.batches[0]), (rows[0], batch)])
+            # A reversal or a rotation of fewer rows would commute with the check's permutation.
+            samples = [(stored.first_row, stored.batches[0])] * 2 + [(rows[len(rows) // 2], batch)] * 3
+            self._check_first_rows(stored.check, samples)
             if not stored.check.has_combinable_shapes:
-                self.require_activations()
+                raise build_pooling_error()
 
     def finish_check(self) -> OutputCheck:
         """Return the evidence of all clients, with that of joint passes on their first samples."""
@@ -91,22 +85,11 @@ class ValidationRows:
         for stored in clients:
             check.merge_check(stored.check)
         samples = [(stored.first_row, stored.batches[0]) for stored in clients]
-        for start in range(0, len(samples), self._batch_size):  # Unlike the pairs, these have over two rows.
+        for start in range(0, len(samples), self._batch_size):
             self._check_first_rows(
                 check, [samples[0], *samples[start : start + self._batch_size], samples[0]]
             )
         return check
-
-    def require_activations(self) -> None:
-        if self.store.discard_reason:
-            raise TaskError(
-                "the server model's outputs cannot be concatenated, so validation needs one forward pass on "
-                f"all activations, but {self.store.discard_reason}; return one row for each sample, in "
-                "dimension 0 and in the order of the input, or define Task.select_metric_inputs"
-            )
-
-    def read_activations(self, batches: list[Batch]) -> torch.Tensor:
-        return torch.cat([decode_rows(self.store.read_rows(x.extent), self.row_type) for x in batches])
 
     def _check_memory(self, added_batches: list[Batch]) -> None:
         """Raise once a copy of the outputs no longer fits. The metrics need one, so they would fail too."""
@@ -136,18 +119,13 @@ class ValidationRows:
     def _run_check_pass(self, check: OutputCheck, rows: torch.Tensor, seed_key: str) -> Outputs:
         try:
             outputs = self._model.run_forward_pass(rows, seed_key)
-        except Exception:  # The model may need more rows, which the single pass has.
+        except Exception:  # The model needs more rows than a client's last batch may have.
             outputs, check.has_failed_pass = Outputs(*tree_flatten(())), True
         check.record_pass(outputs, len(rows))
         return outputs
 
-    def _check_permutation(
-        self, check: OutputCheck, rows: torch.Tensor, outputs: Outputs, key: str, replaces_rows: bool = False
-    ) -> None:
-        """`outputs` is for `rows` and the seed `key`. The permutation is one cycle, so every row moves.
-
-        No permutation changes a statistic of the batch. `replaces_rows` adds two passes that do.
-        """
+    def _check_permutation(self, check: OutputCheck, rows: torch.Tensor, outputs: Outputs, key: str) -> None:
+        """`outputs` is for `rows` and the seed `key`. The permutation is one cycle, so every row moves."""
         if not check.has_combinable_shapes:
             return
         cycle = torch.randperm(len(rows), generator=torch.Generator().manual_seed(0), device="cpu")
@@ -159,15 +137,13 @@ class ValidationRows:
         check.compare_permuted_rows(outputs, permuted, order, random_indices)
         # Noise belongs to a row's index. So the even rows must stay equal if they replace the odd ones.
         even_indices = torch.arange(len(rows), device="cpu") // 2 * 2
-        for inputs, expected in (
-            ((rows, outputs), (rows[order], permuted)) if random_indices or replaces_rows else ()
-        ):
+        for inputs, expected in ((rows, outputs), (rows[order], permuted)) if random_indices else ():
             actual = self._run_check_pass(check, inputs[even_indices], key)
             is_replaced = (inputs[even_indices] != inputs).reshape(len(rows), -1).any(1)
-            check.compare_kept_rows(expected, actual, is_replaced, random_indices)
+            check.compare_kept_rows(expected, actual, is_replaced)
 
     def _check_first_rows(self, check: OutputCheck, samples: list[tuple[torch.Tensor, Batch]]) -> None:
-        """Run the first rows of several batches together. All sort keys of one batch may be equal."""
+        """Run single rows of several batches together. All sort keys of one batch may be equal."""
         if not check.has_combinable_shapes:
             return
         rows, batches = torch.stack([row for row, _ in samples]), [batch for _, batch in samples]
@@ -175,15 +151,20 @@ class ValidationRows:
         if not check.has_auxiliary_loss and not math.isnan((batch := batches[-1]).loss):
             labels = torch.cat([batch.labels] * batch.copy_count)
             check.has_auxiliary_loss = self._compute_batch_loss(batch.outputs, labels) != batch.loss
-        check.compare_first_rows([batch.outputs for batch in batches], outputs)
-        if len(rows) > 2 or batches[0] is not batches[1]:
-            self._check_permutation(check, rows, outputs, "first rows", replaces_rows=True)
+        self._check_permutation(check, rows, outputs, "first rows")
 
     def _compute_batch_loss(self, outputs: Outputs, labels: torch.Tensor) -> float | None:
         try:
             return self._model.compute_loss(outputs, labels)
         except Exception:  # The loss may be undefined for few rows. An error of all rows recurs when pooling.
             return None
+
+
+def build_pooling_error() -> TaskError:
+    return TaskError(
+        "validation cannot concatenate the server model's outputs. Return one row for each sample, in "
+        "dimension 0 and in the order of the input, or define Task.select_metric_inputs"
+    )
 
 
 def _count_bytes(batches: list[Batch]) -> int:
