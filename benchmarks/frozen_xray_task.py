@@ -1,7 +1,7 @@
 """`XraySizeTask` with a frozen client half, and the state of 25 million parameters under Adam: 300 MB.
 
-`[task]` also takes `parameter_count`, `change_stride` (each step changes one in that many values),
-and `step_ms`, for which each server-side step waits, as it would for a GPU.
+`[task]` also takes `parameter_count` and `buffer_count`, `change_stride` (each step changes one in that many
+values), and `step_ms`, for which each server-side step waits, as it would for a GPU.
 """
 
 import time
@@ -21,7 +21,7 @@ class FrozenXraySizeTask(XraySizeTask):
         model = super().build_server_model()
         parameter_count = self.config.get("parameter_count", PARAMETER_COUNT)
         model.unused_weight = torch.nn.Parameter(torch.randn(parameter_count))
-        model.moments = torch.randn(2 * parameter_count)
+        model.moments = torch.randn(self.config.get("buffer_count", 2 * parameter_count))
         model.change_stride = self.config.get("change_stride", model.change_stride)
         return model
 

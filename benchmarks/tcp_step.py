@@ -52,10 +52,10 @@ def enter_namespace(host, slow_start_after_idle):
     descriptor = os.open("/dev/net/tun", os.O_RDWR)
     fcntl.ioctl(descriptor, TUNSETIFF, struct.pack("16sH", b"link0", TUN_FLAGS))
     commands = f"""
-        address add 10.77.0.{host}/32 dev link0
+        address add 10.200.0.{host}/32 dev link0
         link set link0 up txqueuelen 10000
         link set lo up
-        route add 10.77.0.0/24 dev link0 congctl cubic
+        route add 10.200.0.0/24 dev link0 congctl cubic
     """
     subprocess.run(["ip", "-batch", "-"], input=commands, text=True, check=True)
     Path("/proc/sys/net/ipv4/tcp_slow_start_after_idle").write_text(str(slow_start_after_idle))
@@ -97,7 +97,7 @@ def run_cluster(options, round_trips_s, stack):
         batch_size=BATCH_SIZE, step_count=options.steps, sample_counts=[1000] * options.clients
     )
     for port in (7400, 7410, 7420):
-        settings += f'[[replicas]]\nhost = "10.77.0.{SERVER_HOST}"\n'
+        settings += f'[[replicas]]\nhost = "10.200.0.{SERVER_HOST}"\n'
         settings += f"client_port = {port}\npeer_port = {port + 1}\n"
     Path("cluster.toml").write_text(settings)
     Path("clients.csv").write_text("\n".join(["name", *map(str, range(options.clients))]))

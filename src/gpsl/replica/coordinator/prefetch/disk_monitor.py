@@ -15,7 +15,8 @@ from gpsl.replica.messages import store_messages as local
 logger = logging.getLogger(__name__)
 
 RESERVED_BYTES = 2 * 2**30
-RESERVED_STATE_COUNT = 16
+RESERVED_STATE_COUNT, RESERVED_GROUPED_STATE_COUNT = 16, 4
+"""With grouped commits, a replica holds the committed state, the next one, and two that await deletion."""
 RETRY_INTERVAL_S = 30.0
 MEASUREMENT_INTERVAL_S = 2.0
 MIN_SPARE_BYTES = 2**26
@@ -44,8 +45,9 @@ class DiskMonitor:
         """`limit_bytes`, or 0 before the first measurement and after an error."""
         return 0 if self.error or self.limit_bytes == sys.maxsize else self.limit_bytes
 
-    def reserve_space(self, state_bytes: int) -> None:
-        self._reserved_bytes = RESERVED_BYTES + RESERVED_STATE_COUNT * state_bytes
+    def reserve_space(self, state_bytes: int, has_grouped_commits: bool) -> None:
+        state_count = RESERVED_GROUPED_STATE_COUNT if has_grouped_commits else RESERVED_STATE_COUNT
+        self._reserved_bytes = RESERVED_BYTES + state_count * state_bytes
         broadcast_command(self._environment, local.ReserveDiskSpace(self._reserved_bytes // 2))
 
     def report_error(self, detail: str) -> None:

@@ -124,8 +124,9 @@ class RowStore:
     def reserve_space(self, sizes: TensorSizes) -> None:
         """Keep room for the run's model states in memory, and for them and the log on the disk."""
         self._snapshot_bytes = sizes.state_bytes + sizes.client_weight_bytes
-        if self._state.run and self._state.run.settings.training.max_prefetch_bytes:
-            self.disk.reserve_space(sizes.state_bytes)
+        if self._state.run and (training := self._state.run.settings.training).max_prefetch_bytes:
+            has_grouped_commits = not (sizes.client_gradient_bytes or training.has_explicit_windows)
+            self.disk.reserve_space(sizes.state_bytes, has_grouped_commits)
 
     def count_max_memory_bytes(self) -> int:
         """Return the part of `max_in_flight_bytes` that the open windows leave."""
