@@ -82,15 +82,16 @@ figures can be out of date. The [manual](../docs/README.md) describes the presen
 ## Tasks and training state
 
 - [Ordinary PyTorch must train as it does unsplit](decisions/plain-pytorch.md)
+- [One rule for a Task's state](decisions/state-rule.md)
 - [Splitting a library's model by name](decisions/split-model.md)
-- [One alias table, and every extension object watched](decisions/alias-table.md)
-- [A changed horizon beside the Task's own rate changes](decisions/ambiguous-rates.md)
+- [One alias table, and every extension object watched](decisions/alias-table.md). **Superseded** by [state-rule](decisions/state-rule.md).
+- [A changed horizon beside the Task's own rate changes](decisions/ambiguous-rates.md). **Partly superseded** (repeated changes) by [state-rule](decisions/state-rule.md).
 - [Early stopping and continued runs](decisions/continuing-a-run.md)
 - [Every client proves the run's Task code](decisions/task-code-proof.md)
 - [One process imports one run's Task once](decisions/process-lifetime.md)
-- [Values that a dataset method changes and the server side reads](decisions/dataset-methods-change-server-values.md)
 - [Check every validation batch](decisions/validation-output-check.md). **Partly superseded** (the single pass) by [single-pass-removed](decisions/single-pass-removed.md).
 - [Validation refuses outputs that are not batch-first](decisions/single-pass-removed.md)
+- [Values that a dataset method changes and the server side reads](decisions/dataset-methods-change-server-values.md). **Superseded** by [state-rule](decisions/state-rule.md).
 - [The chest X-ray example](decisions/chest-xray-example.md)
 
 ## Client data

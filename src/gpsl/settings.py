@@ -23,7 +23,8 @@ waits for every client, including those that are off for the night."""
 PositiveInt = Annotated[int, Meta(ge=1, le=2**53)]
 NonNegativeInt = Annotated[int, Meta(ge=0, le=2**53)]
 PositiveFloat = Annotated[float, Meta(gt=0, le=1e12)]
-AssignedRates = Literal["refuse", "repeat", "discard"]
+AssignedRates = Literal["refuse", "keep", "discard", "repeat"]
+"""Only stored runs have "repeat", which counts as "refuse"."""
 Fraction = Annotated[float, Meta(ge=0, le=1)]
 ClientUpdate = Literal["integrated", "optimizer", "natural"]
 """Only stored runs have "natural"."""
@@ -125,8 +126,8 @@ class ClusterSettings(Table, frozen=True):
     training_hours: str = ""
     time_zone: str = ""
     assigned_rates: AssignedRates = "refuse"
-    """Whether the schedulers of a changed `total_steps` repeat or discard the changes that the Task's code
-    has made to their rates. By default the run pauses if that matters.
+    """Whether a changed `total_steps` keeps the saved schedulers or discards them, if the Task's own code has
+    set a rate. By default the run pauses.
     See journal/decisions/ambiguous-rates.md."""
 
 

@@ -10,7 +10,7 @@ from collections.abc import Mapping
 from pathlib import Path
 
 CODE_MISMATCH = "its Task code differs from the run's"
-SERVER_VALUE_CHANGE = "which the Task's builders, loss or metrics read"
+SERVER_VALUE_CHANGE = "which the Task had before that call"
 MAX_NAMED_FILES = 10
 UNCOMPARED_DIGEST = b"written"
 """Stands for the digest of a data file that the Task itself writes."""

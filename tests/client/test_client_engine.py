@@ -14,7 +14,7 @@ from gpsl.errors import TaskError
 from gpsl.model.gradients import compute_gradient, split_gradients
 from gpsl.model.tensors import WeightsCodec, encode_tensor
 from gpsl.settings import RunSettings, TrainingSettings
-from tests.training.tasks import CUT, FEATURES, TASK_NAME, VARIANTS, ClientDataset, Variant
+from tests.training.tasks import CUT, FEATURES, TASK_NAME, VARIANTS, ClientDataset, ConfigurableTask, Variant
 
 INPUTS = torch.randn(4, FEATURES, generator=torch.Generator().manual_seed(0))
 KEY = (0, 0, 0)
@@ -23,14 +23,15 @@ KEY = (0, 0, 0)
 class Layer(nn.Linear):
     """A linear layer whose `prepare(layer, inputs)` runs first, and may return other inputs."""
 
-    def __init__(self, prepare, **buffers):
+    def __init__(self, prepare, counts_calls=False, **buffers):
         super().__init__(FEATURES, CUT)
+        self.counts_calls = counts_calls
         self.prepare, self.call_count, self.generator = prepare, 0, np.random.default_rng()
         for name, value in buffers.items():
             self.register_buffer(name, value, persistent=False)
 
     def forward(self, inputs):
-        self.call_count += 1
+        self.call_count += self.counts_calls
         prepared = self.prepare(self, inputs)
         return super().forward(inputs if prepared is None else prepared)
 
@@ -144,7 +145,8 @@ def start_engine(monkeypatch):
         "lstm",
     ],
 )
-def test_passes_with_new_weights_equal_plain_pytorch(start_engine, build_model):
+def test_passes_with_new_weights_equal_plain_pytorch(monkeypatch, start_engine, build_model):
+    monkeypatch.setattr(ConfigurableTask, "transient_attributes", ["cache"])
     engine, layout = start_engine(build_model)
     for attempt in (1, 2):
         model = build_model()
@@ -200,11 +202,14 @@ class SelectOutputs(nn.Module):
         (lambda: build_activation_hook_model(lambda x: x / x.abs().max()), "one client's share"),
         (lambda: build_activation_hook_model(lambda x: x - x.mean(0)), "one client's share"),
         (build_backward_hook_model, "one client's share"),
-        (lambda: Layer(store_auxiliary_loss), r"differentiable scalar in Layer\.losses"),
+        (lambda: Layer(store_auxiliary_loss), r"differentiable tensor in client\.losses"),
         (build_converting_layer, "converts the trainable parameter 'bias'"),
         (lambda: Layer(lambda layer, x: x - x.mean(0)), "depends on the other samples"),
-        (lambda: Layer(lambda layer, x: x * layer.call_count), "keeps state in an attribute"),
-        (lambda: Layer(lambda layer, x: x + 0 * layer.sum.add_(1), sum=torch.zeros(())), "changes 'sum'"),
+        (lambda: Layer(lambda layer, x: x * layer.call_count, True), "a pass changes client.call_count"),
+        (
+            lambda: Layer(lambda layer, x: x + 0 * layer.sum.add_(1), sum=torch.zeros(())),
+            "a pass changes client.sum",
+        ),
     ],
 )
 def test_model_that_would_train_differently_is_refused(start_engine, build_model, message):

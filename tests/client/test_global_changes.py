@@ -29,7 +29,7 @@ class FeatureModel(nn.Module):
 
 
 class GlobalStateTask(ConfigurableTask):
-    scale = None
+    scale, transient_attributes = None, ("hidden",)
 
     def __init__(self):
         super().__init__()

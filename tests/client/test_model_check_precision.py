@@ -1,7 +1,6 @@
 """The checks' constant noise, perturbed weights and unknown values neither hide a fault nor invent one."""
 
 import random
-import time
 
 import pytest
 import torch
@@ -9,6 +8,7 @@ from torch import nn
 
 from gpsl.client.passes.engine import ClientEngine
 from gpsl.errors import TaskError
+from gpsl.model.task import Task
 from gpsl.settings import RunSettings, TrainingSettings
 from tests.client import test_client_engine as models
 from tests.client.test_client_engine import INPUTS, Layer
@@ -105,43 +105,15 @@ def update_average(layer, inputs):
     layer.value = 0.1 * inputs.mean().item() + 0.9 * layer.value
 
 
-def update_tensor_average(layer, inputs):
-    layer.value += 0.1 * (inputs.mean() - layer.value)
-
-
 def trim_log(layer, _):
     layer.log.append(0)
     del layer.log[:-100]
-
-
-def update_maximum(layer, _):
-    layer.value = max(layer.value, time.perf_counter())
 
 
 def print_progress(layer, inputs):
     layer.epoch = layer.call_count // 1000
     if layer.call_count % 1000 == 0:
         print(f"{layer.call_count:5d} passes in epoch {layer.epoch}: {inputs.mean().item():.3f}")
-
-
-def print_mean(layer, inputs):
-    layer.log.append(inputs.mean().item())
-    if len(layer.log) > 100:
-        layer.log.pop(0)
-    if int(layer.call_count) % 1000 == 0:
-        print(f"{float(sum(layer.log)) / len(layer.log):.3f} in {len(inputs)} rows")
-
-
-def print_statistics(layer, inputs):
-    outputs = inputs.tanh()
-    if layer.call_count % 100 == 0:
-        print(outputs.flatten().abs().mean().item(), (outputs.detach() <= 0).float().mean())
-    return outputs
-
-
-def assert_finite_inputs(layer, inputs):
-    if layer.call_count < 10:
-        assert torch.isfinite(inputs).all()
 
 
 def clamp_outliers_later(layer, inputs):
@@ -193,19 +165,14 @@ def change_buffer_later(layer, _):
 
 
 def build_monitored_layer(prepare):
-    layer = build_layer(prepare, value=0.0, log=[], epoch=0, mode="warm-up")
+    layer = build_layer(prepare, value=0.0, counts_calls=True, log=[], epoch=0, mode="warm-up")
     layer.register_buffer("offset", torch.zeros(()))
     return layer
 
 
-@pytest.mark.parametrize(
-    "prepare",
-    [
-        *(update_average, update_tensor_average, trim_log, update_maximum),
-        *(print_progress, print_mean, print_statistics, assert_finite_inputs),
-    ],
-)
-def test_state_without_an_effect_is_accepted(start_engine, prepare):
+@pytest.mark.parametrize("prepare", [update_average, trim_log, print_progress])
+def test_transient_values_of_a_pass_are_accepted(monkeypatch, start_engine, prepare):
+    monkeypatch.setattr(Task, "transient_attributes", ["value", "log", "call_count"])
     start_engine(lambda: build_monitored_layer(prepare))
 
 
@@ -218,7 +185,7 @@ def test_state_without_an_effect_is_accepted(start_engine, prepare):
     ],
 )
 def test_counter_with_a_later_effect_is_refused(start_engine, prepare):
-    with pytest.raises(TaskError, match=r"keeps state in .*(call_count|epoch|log)"):
+    with pytest.raises(TaskError, match=r"a pass changes .*call_count"):
         start_engine(lambda: build_monitored_layer(prepare))
 
 
@@ -240,19 +207,6 @@ def project_randomly(layer, inputs):
     if layer.matrix is None:
         layer.matrix = torch.randn(FEATURES, FEATURES)
     return inputs @ layer.matrix
-
-
-@pytest.mark.parametrize("validates_first", [False, True])
-def test_constant_that_the_first_pass_draws_is_equal_on_all_clients(start_engine, validates_first):
-    outputs = set()
-    for key in ((0, 0, 0), (7, 3, 1)):
-        engine, _ = start_engine(
-            lambda: nn.Sequential(nn.Dropout(), build_layer(project_randomly, matrix=None))
-        )
-        if not (validates_first and key[0]):
-            engine.run_forward(engine._initial_weights, INPUTS[:3], key)
-        outputs.add(bytes(engine.run_validation(engine._initial_weights, INPUTS[:2])))
-    assert len(outputs) == 1
 
 
 LAZY_IMPORT_FILES = {
@@ -299,15 +253,6 @@ def test_uniform_mask_of_most_of_one_branch_does_not_hide_the_row_count(start_en
         start_engine(lambda: Layer(add_masked_branch))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the dropout draws a number for each value")
-def test_constant_that_is_drawn_after_a_dropout_is_equal_for_other_input_shapes(start_engine):
-    def project_mean(layer, inputs):
-        return project_randomly(layer, inputs.unflatten(1, (-1, FEATURES)).mean(1))
-
-    outputs = set()
-    for repeat_count in (1, 2):
-        engine, _ = start_engine(lambda: nn.Sequential(nn.Dropout(), build_layer(project_mean, matrix=None)))
-        inputs = INPUTS.repeat(1, repeat_count)
-        engine.check_model(inputs[[0, 0]], inputs[:2])
-        outputs.add(bytes(engine.run_validation(engine._initial_weights, INPUTS[:2])))
-    assert len(outputs) == 1
+def test_constant_that_the_first_pass_draws_is_refused(start_engine):
+    with pytest.raises(TaskError, match=r"a pass changes client.matrix"):
+        start_engine(lambda: build_layer(project_randomly, matrix=None))

@@ -114,14 +114,15 @@ STATEFUL_MODELS = {
     "first_batch": (lambda: build_caching_layer(lambda _, x: x.mean(0)), "cache"),
     "trainable_weights": (lambda: build_caching_layer(lambda layer, _: layer.weight[0]), "cache"),
     "evaluation": (lambda: build_layer(cache_in_evaluation, cache=None), "cache"),
-    "cached_method": (lambda: CachedMethodLayer(FEATURES, CUT), "an attribute"),
-    "number": (lambda: build_counting_layer(lambda m: m.call_count), "call_count"),
+    "cached_method": (lambda: CachedMethodLayer(FEATURES, CUT), "CachedMethodLayer"),
+    "number": (lambda: build_counting_layer(lambda m: m.call_count, counts_calls=True), "call_count"),
     "dict": (lambda: build_counting_layer(count_in_dict, counts={"passes": 0}), "counts.passes"),
     "list": (lambda: build_counting_layer(lambda m: m.log.append(0) or len(m.log), log=[]), "log"),
     "tensor": (lambda: build_counting_layer(lambda m: m.total.add_(1), total=torch.zeros(())), "total"),
     "iterator": (lambda: build_counting_layer(lambda m: next(m.steps), steps=itertools.count()), "steps"),
     "gradient_hook": (build_counting_hook_layer, "count"),
 }
+TRANSIENT_NAMES = ["cache", "history", "mean", "counts", "last_inputs"]
 VALID_MODELS = {
     "zero_gate": lambda: build_gated_layer(lambda x: x.softmax(1)),
     "squeeze": lambda: Layer(normalize_squeezed_rows),
@@ -150,12 +151,13 @@ def test_state_that_a_later_pass_reads_is_refused_by_name(start_engine, monkeypa
     if name == "evaluation":
         monkeypatch.setattr(ConfigurableTask, "load_validation_dataset", ConfigurableTask.load_dataset)
     build_model, path = STATEFUL_MODELS[name]
-    with pytest.raises(TaskError, match=f"keeps state in .*{path}"):
+    with pytest.raises(TaskError, match=f"a pass changes .*{path}"):
         start_engine(build_model)
 
 
 @pytest.mark.parametrize("name", VALID_MODELS)
-def test_single_rows_with_other_weights_add_up_to_the_batch_of_plain_pytorch(start_engine, name):
+def test_single_rows_with_other_weights_add_up_to_the_batch_of_plain_pytorch(monkeypatch, start_engine, name):
+    monkeypatch.setattr(ConfigurableTask, "transient_attributes", TRANSIENT_NAMES)
     engine, layout = start_engine(VALID_MODELS[name])
     model = VALID_MODELS[name]()
     for tensor in model.state_dict().values():
@@ -191,7 +193,8 @@ def test_branch_that_only_committed_weights_enable_is_refused_in_the_next_epoch(
             engine.run_forward(memoryview(WeightsCodec(build_model(6.0)).encode_weights()), INPUTS, KEY)
 
 
-def test_model_of_all_instances_keeps_no_cache_of_the_checks(start_engine):
+def test_model_of_all_instances_keeps_no_cache_of_the_checks(monkeypatch, start_engine):
+    monkeypatch.setattr(ConfigurableTask, "transient_attributes", TRANSIENT_NAMES)
     model = VALID_MODELS["cache_of_buffer"]()
     start_engine(lambda: model)
     assert model.cache is None

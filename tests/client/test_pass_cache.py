@@ -1,6 +1,7 @@
 """A backward pass gives the same bits from a retained graph as from a repeated forward pass."""
 
 import random
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -13,6 +14,7 @@ from gpsl.client.passes import pass_cache
 from gpsl.client.passes.pass_cache import PassCache, RetainedGraph
 from gpsl.host_memory import can_grow_cache
 from gpsl.model.batch_norm import freeze_batch_norm
+from gpsl.model.task import Task
 from gpsl.model.tensors import WeightsCodec, encode_tensor
 from tests.client import test_client_engine as models
 from tests.training.tasks import CUT, FEATURES
@@ -80,6 +82,7 @@ MODELS = {
 
 @pytest.mark.parametrize("name", MODELS)
 def test_interleaved_windows_give_the_same_bits_with_and_without_graphs(start_engine, monkeypatch, name):
+    monkeypatch.setattr(Task, "transient_attributes", ["gate", "scratch"])
     (build_model, is_retained), gradients, repeated_counts = MODELS[name], [], []
     chunks = [
         (memoryview(WeightsCodec(build_model()).encode_weights()), torch.randn(4, FEATURES), (window, 0, 0))
@@ -87,13 +90,13 @@ def test_interleaved_windows_give_the_same_bits_with_and_without_graphs(start_en
     ]
     for min_pass_s in (0.0, float("inf")):
         monkeypatch.setattr(client_engine, "MIN_RETAINED_PASS_S", min_pass_s)
-        model, calls = build_model(), []
-        model.register_forward_hook(lambda *_, calls=calls: calls.append(None))
+        model, calls = build_model(), mock.Mock()
+        model.register_forward_hook(lambda *_, calls=calls: calls() and None)
         engine, layout = start_engine(lambda model=model: model)
         rows = [memoryview(bytes(engine.run_forward(*chunk, 1))) for chunk in chunks]
-        calls.clear()
+        calls.reset_mock()
         gradients.append([engine.run_backward(*chunk, rows.pop(0), layout, 1) for chunk in chunks])
-        repeated_counts.append(len(calls))
+        repeated_counts.append(calls.call_count)
     torch.testing.assert_close(*gradients, rtol=0, atol=0)
     assert repeated_counts == [0 if is_retained else WINDOW_COUNT, WINDOW_COUNT]
 

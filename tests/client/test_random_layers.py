@@ -5,14 +5,12 @@ import random
 import numpy as np
 import pytest
 import torch
-from torch import nn
 from torch.nn import functional
 
 from gpsl.errors import TaskError
 from tests.client import test_client_engine as models
-from tests.client.test_client_engine import INPUTS, Layer
+from tests.client.test_client_engine import Layer
 from tests.client.test_model_values import build_layer
-from tests.training.tasks import FEATURES
 
 start_engine = models.start_engine
 
@@ -73,58 +71,3 @@ def test_functional_dropout_of_packed_values_is_no_mixing(start_engine):
 def test_mixing_by_a_functional_dropout_mask_is_refused(start_engine):
     with pytest.raises(TaskError, match="other samples"):
         start_engine(lambda: Layer(swap_dropped_values))
-
-
-def scale_by_lazy_constant(layer, inputs):
-    if layer.table is None:
-        layer.table = torch.randn(FEATURES)
-    return inputs * layer.table
-
-
-@pytest.mark.parametrize("index", [0, 1])
-def test_lazily_drawn_constant_beside_dropout_is_equal_on_all_clients(start_engine, index):
-    def build_model():
-        layers = [build_layer(scale_by_lazy_constant, table=None)]
-        layers.insert(index, nn.Dropout(0.3))
-        return nn.Sequential(*layers)
-
-    tables = []
-    for client in (1, 2):
-        engine, _ = start_engine(build_model)
-        engine.run_forward(engine._initial_weights, INPUTS[:client], (client, client, 0))
-        tables.append(engine._model[1 - index].table)
-    assert tables[0].equal(tables[1])
-
-
-LOG_STATISTICS = {
-    "max": lambda x: max(x),
-    "sorted": lambda x: sorted(x)[-1],
-    "np.mean": np.mean,
-    "np.std": lambda x: np.std(x[-9:]),
-}
-
-
-def build_logging_layer(name, scale_inputs):
-    def record_statistic(layer, inputs):
-        layer.history.append(inputs.mean().item())
-        layer.statistic = LOG_STATISTICS[name](layer.history)
-        return scale_inputs(layer, inputs)
-
-    return build_layer(record_statistic, history=[], statistic=0.0)
-
-
-@pytest.mark.parametrize("name", LOG_STATISTICS)
-def test_statistic_of_a_log_is_accepted_only_if_no_output_depends_on_it(start_engine, name):
-    assert start_engine(lambda: build_logging_layer(name, lambda _, x: x))[0].is_model_checked
-    with pytest.raises(TaskError, match="keeps state"):
-        start_engine(lambda: build_logging_layer(name, lambda m, x: 2 * x if m.statistic > 1000 else x))
-
-
-def test_cache_of_the_first_batch_beside_a_drawn_constant_is_refused(start_engine):
-    def subtract_first_mean(layer, inputs):
-        if layer.table is None:
-            layer.table = torch.randn(FEATURES) + inputs.mean(0)
-        return inputs - layer.table
-
-    with pytest.raises(TaskError, match=r"keeps state in .*table"):
-        start_engine(lambda: nn.Sequential(build_layer(subtract_first_mean, table=None), nn.Dropout(0.3)))

@@ -1,9 +1,7 @@
-"""A dataset method may change any value but those that the Task's server side reads."""
+"""A dataset method may add attributes and store datasets, and changes nothing else that the Task holds."""
 
 import contextlib
-import os
 import random
-from unittest import mock
 
 import pytest
 import torch
@@ -80,16 +78,11 @@ class WeightedTask(BaseTask):
         self.mean, self.data = {value}, {value}
         self.config.update(mean={value}, data={value})
         self.statistics = Statistics({value}, {value})
-        self._lazy_statistics = None
+        self.transient_attributes = ['data']
 
     @functools.cached_property
     def cached_statistics(self):
         return Statistics({value}, {value})
-
-    def get_lazy_statistics(self):
-        if self._lazy_statistics is None:
-            self._lazy_statistics = Statistics({value}, {value})
-        return self._lazy_statistics
 
     def get(self, name, labels=None):
         if name not in self.mean:
@@ -131,19 +124,7 @@ class WeightedTask(BaseTask):
     def get_sample_ids(self, dataset):
         {get_sample_ids}
 """
-LOCATIONS = [
-    # The expression that the server side reads, and a similar one that it does not read.
-    ("self.mean", "self.data"),
-    ("self.data", "self.mean"),
-    ("self.config['mean']", "self.config['data']"),
-    ("BaseTask.class_mean", "BaseTask.class_data"),
-    ("type(self).class_mean", "type(self).class_data"),
-    ("MEAN", "DATA"),
-    ("self.statistics.mean", "self.statistics.data"),
-    ("self.cached_statistics.mean", "self.data"),
-    ("self.get_lazy_statistics().mean", "self.data"),
-    ("lazy_values.MEAN", "lazy_values.DATA"),
-]
+LOCATIONS = ["self.mean", "self.config['mean']", "type(self).class_mean", "MEAN", "self.statistics.mean"]
 CHANGES = [
     # The initial value, and a statement that changes it.
     ("None", "X = torch.ones(2)"),
@@ -194,56 +175,35 @@ def open_worker(directory, value="None", **statements):
 
 
 @pytest.mark.parametrize("seed", range(48))
-def test_only_a_change_that_the_server_side_reads_is_refused(tmp_path, seed):
-    location_pair, (value, change), reader, method = map(
+def test_change_of_an_existing_value_is_refused_unless_it_is_transient(tmp_path, seed):
+    location, (value, change), reader, method = map(
         random.Random(seed).choice, (LOCATIONS, CHANGES, READERS, METHODS)
     )
-    location, unread_location = location_pair
     read = {reader: f"return {location}"}
-    with open_worker(
-        tmp_path / "a", value, **read, **{method: f"{location}; {change.replace('X', unread_location)}"}
-    ) as worker:
+    with open_worker(tmp_path / "a", value, **read, **{method: change.replace("X", "self.data")}) as worker:
         assert open_epoch(worker, 0).sample_count == 4
     with open_worker(tmp_path / "b", value, **read, **{method: change.replace("X", location)}) as worker:
         for _ in range(2):  # The leader repeats its request.
-            with pytest.raises(
-                ConfigurationError, match=f"(?i)^{method} changed [^ ]*(mean|data|statistics)"
-            ):
+            with pytest.raises(ConfigurationError, match=f"(?i)^{method} changed [^ ]*mean"):
                 open_epoch(worker, 0)
 
 
 @pytest.mark.parametrize(
-    ("change", "read", "expression"),
+    ("change", "expression"),
     [
-        ("self.weight = 2", "getattr(self, 'weight', None)", "self.weight"),
-        ("self.config['weight'] = 2", "self.config.get('weight', 1)", "self.config['weight']"),
-        ("setattr(self, 'mean', 2)", "self.mean = self.mean.to('cpu')", "self.mean"),
-        ("self.mean = 2", "self.mean = self.mean or 1", "self.mean"),
-        ("self.statistics.mean = 2", "self.statistics.get_mean()", "Statistics.mean"),
-        ("WeightedTask.class_mean = 2", "self.class_mean", "self.class_mean"),
-        ("self.cached_statistics = 2", "self.cached_statistics", "self.cached_statistics"),
-        ("self.compute_loss = nn.MSELoss()", "pass", "self.compute_loss"),
-        ("self.mean = 2; raise OSError", "self.mean", "self.mean"),
-        ("os.environ['WEIGHT'] = '2'", "os.getenv('WEIGHT')", "os.environ['WEIGHT']"),
-        ("self.mean = 2", "outputs[labels] += self.mean", "self.mean"),
-        ("self.statistics.mean = 2", "len(self.statistics)", "Statistics.mean"),
-        ("get_statistics().mean = 2", "print(get_statistics())", "Statistics.mean, get_statistics()"),
-        ("self.mean['a'] = 2", "len(self.mean)", "self.mean.__len__"),
-        ("self.mean['a'] = 2", "self.get('a')", "self.mean"),
-        ("self.get('a', [0, 1])", "self.get('a')", "self.mean"),
-        ("self.get('a').pop()", "self.get('a')", "self.mean"),
-        ("self.get('b')", "self.get('a'); len(self.mean)", "self.mean, self.mean.__len__"),
-        (
-            "get_index('b'); get_index('a')",
-            "get_index('a')",
-            "weighted_task.MEAN, weighted_task.MEAN.__len__",
-        ),
+        ("self.config['weight'] = 2", "self.config.weight"),
+        ("setattr(self, 'mean', 2)", "self.mean"),
+        ("self.class_mean = 2", "self.class_mean"),
+        ("WeightedTask.class_mean = 2", "weighted_task.WeightedTask.class_mean"),
+        ("self.compute_loss = nn.MSELoss()", "self.compute_loss"),
+        ("self.mean = 2; raise OSError", "self.mean"),
+        ("self.get('a')", "self.mean.a"),
+        ("get_index('a')", "weighted_task.MEAN.a"),
     ],
 )
-def test_refusal_names_the_expression(tmp_path, change, read, expression):
+def test_refusal_names_the_expression(tmp_path, change, expression):
     with (
-        mock.patch.dict(os.environ),
-        open_worker(tmp_path, "dict()", load_dataset=change, loss=read) as worker,
+        open_worker(tmp_path, "dict()", load_dataset=change, loss="MEAN") as worker,
         pytest.raises(ConfigurationError) as error,
     ):
         open_epoch(worker, 0)
@@ -257,21 +217,17 @@ def test_refusal_names_the_expression(tmp_path, change, read, expression):
         ("float('nan')", "self.mean = float('nan')", "self.mean"),
         ("random.Random(0)", "self.mean.random()", "self.mean.random()"),
         ("logging.getLogger('task')", "self.mean.info('loaded')", "self.mean.info('step')"),
-        ("[]", "self.mean.append('loaded')", "self.mean.append('step')"),
-        ("None", "self.data = torch.ones(4)", "self.step_count += 1; labels.data"),
-        ("dict()", "self.mean['sample_count'] = 4", "self.mean['loss'] = 0"),
-        ("0", "self.mean += 1", "self.mean += 1"),
-        ("collections.Counter()", "self.mean[client.epoch] += 1", "self.mean[labels] += 1"),
-        ("collections.defaultdict(list)", "self.mean['size'].append(4)", "self.mean[labels].append(1)"),
-        ("dict()", "self.get('a'); self.get('b')", "self.get('a')"),
+        ("None", "self.mean = torch.utils.data.TensorDataset(torch.ones(4))", "pass"),
+        ("dict()", "self.mean[client.epoch] = torch.utils.data.TensorDataset(torch.ones(4))", "pass"),
+        ("None", "self.rows = getattr(self, 'rows', []) + [1]", "pass"),
+        ("None", "self.cached_statistics.mean = 2", "pass"),
+        ("None", "DATA = 2", "pass"),
         ("None", "get_mapping('a', size=2); get_table('b')", "get_mapping('a', size=2); get_table('b')"),
         ("None", "get_noise(3)", "get_noise(2)"),
-        ("[0]", "self.mean[0] = 1", "len(self.mean)"),
-        ("1", "self.statistics.data = 2", "len(self.statistics)"),
         ("None", "self.classes = self.config.get('classes', 2)", "self.config['classes']"),
     ],
 )
-def test_equal_values_generators_and_logs_are_accepted(tmp_path, value, statement, read):
+def test_equal_values_additions_datasets_and_logs_are_accepted(tmp_path, value, statement, read):
     with open_worker(tmp_path, value, load_dataset=statement, loss=read) as worker:
         assert open_epoch(worker, 0).sample_count == 4
 
@@ -285,7 +241,6 @@ def test_change_by_a_sample_load_is_refused(tmp_path):
         open_epoch(worker, 0)
 
 
-@pytest.mark.parametrize("is_filled_earlier", [False, True])
 @pytest.mark.parametrize(
     ("call", "change"),
     [
@@ -295,10 +250,9 @@ def test_change_by_a_sample_load_is_refused(tmp_path):
         ("get_mapping('a', size=2)", "clear()"),
     ],
 )
-def test_change_of_a_cached_result_with_arguments_is_refused(tmp_path, call, change, is_filled_earlier):
-    value = call if is_filled_earlier else "None"
+def test_change_of_a_cached_result_with_arguments_is_refused(tmp_path, call, change):
     with (
-        open_worker(tmp_path, value, load_dataset=f"{call}.{change}", loss=call) as worker,
-        pytest.raises(ConfigurationError, match=r"load_dataset changed get_\w+\(\)"),
+        open_worker(tmp_path, call, load_dataset=f"{call}.{change}", loss=call) as worker,
+        pytest.raises(ConfigurationError, match="load_dataset changed "),
     ):
         open_epoch(worker, 0)

@@ -92,6 +92,8 @@ class Rows(torch.utils.data.Dataset):
 
 
 class StoringTask(ConfigurableTask):
+    transient_attributes = ("helper", "values", "history", "tensor", "array", "global_value", "class_value")
+
     def __init__(self):
         super().__init__()
         self.helper, self.values, self.history = types.SimpleNamespace(scaler=Scaler()), {}, []

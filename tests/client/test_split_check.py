@@ -33,35 +33,6 @@ class HiddenSharedWeight(Plain):
         self.head.register_forward_pre_hook(lambda module, args: args[0] * self.body[0].bias)
 
 
-class CountingClient(Plain):
-    def forward(self, inputs):
-        self.call_count += 1
-        return super().forward(inputs * 2 if self.call_count > 1000 else inputs)
-
-
-class LateUnfreezing(Plain):
-    def __init__(self):
-        super().__init__()
-        self.progress = {"step": 0}
-
-    def forward(self, inputs):
-        with torch.set_grad_enabled(self.progress["step"] > 500):
-            features = self.body(inputs)
-        self.progress["step"] += 1
-        return self.head(features)
-
-
-class PeriodicScale(Plain):
-    def __init__(self):
-        super().__init__()
-        self.register_buffer("step", torch.ones((), dtype=torch.int64), persistent=False)
-
-    def forward(self, inputs):
-        features = self.body(inputs if self.step % 50 else inputs * 2)
-        self.step += 1
-        return self.head(features)
-
-
 class ExtraState(Plain):
     def get_extra_state(self):
         return torch.ones(2)
@@ -120,9 +91,6 @@ def test_equal_halves_are_accepted(caplog, model_class):
         (HiddenSharedWeight, "in step 1, the gradient of 'body.0.bias' differs"),
         (ExtraState, "the exported tensor '_extra_state' differs"),
         (DictionaryState, "the state_dict entry '_extra_state' is a dict"),
-        (CountingClient, "the code before 'body.1' depends on .*call_count"),
-        (LateUnfreezing, "the code before 'body.1' depends on .*progress.step"),
-        (PeriodicScale, "the code before 'body.1' depends on .*step"),
     ],
 )
 def test_different_halves_are_refused(model_class, message):

@@ -36,8 +36,8 @@ def test_entry_beside_an_assigned_rate_pauses_until_the_operator_chooses(cluster
     first_total_steps, total_steps = admit_clients(cluster, [0], config, epochs=2, **EXACT)
     cluster.call_leader(api.ResumeRun())
     run = cluster.wait_until(lambda status: status.run.error).run
-    assert run.committed_steps == 5 and "cluster.assigned_rates=repeat" in run.error
-    cluster.call_leader(api.ChangeSettings({"assigned_rates": "repeat"}))
+    assert run.committed_steps == 5 and "cluster.assigned_rates=keep" in run.error
+    cluster.call_leader(api.ChangeSettings({"assigned_rates": "keep"}))
     cluster.resume_run()
     result, task = cluster.finish_run(), build_task(config)
     rates = list_rates(task, first_total_steps)[:5] + list_rates(task, total_steps)[5:]

@@ -1,6 +1,5 @@
 """Open bugs of the README's known issues, in a client's checks of a Task."""
 
-import datetime
 import functools
 import os
 import random
@@ -15,15 +14,13 @@ from torch.utils.data import Dataset
 from gpsl.client.checks import global_changes
 from gpsl.client.datasets.sample_loader import SampleLoader
 from gpsl.client.passes.engine import ClientEngine
-from gpsl.errors import ConfigurationError, TaskError
+from gpsl.errors import TaskError
 from gpsl.model.object_kinds import MAX_SEARCHED_ITEMS
 from gpsl.settings import RunSettings, TrainingSettings
 from gpsl.source_code import describe_data_difference
 from tests.client import test_client_engine as models
 from tests.client import test_shared_task as shared_tasks
 from tests.client.test_model_values import build_layer
-from tests.client.test_sample_identity import open_epoch
-from tests.client.test_server_values import open_worker
 from tests.model.test_task_data import build_source, read_shared_digests
 from tests.training.tasks import FEATURES, TASK_NAME, ConfigurableTask
 
@@ -31,7 +28,6 @@ start_engine, start_client = models.start_engine, shared_tasks.start_client
 
 NOT_REFUSED = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the check misses it")
 OTHER_RESULT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the result differs silently")
-REFUSED = pytest.mark.xfail(strict=True, raises=TaskError, reason="a valid client half is refused")
 CPU = torch.device("cpu")
 TABLE = torch.zeros(2**15)
 FINGERPRINT_PROGRAM = f"""
@@ -41,24 +37,6 @@ from gpsl.settings import RunSettings, TrainingSettings
 engine = ClientEngine(RunSettings(TrainingSettings(task="{__name__}:SetOrderTask")), torch.device("cpu"))
 print(engine.fingerprint.hex(), "".join(engine._model.columns))
 """
-
-
-@NOT_REFUSED
-def test_dataset_method_that_changes_a_value_with_a_computed_name_is_refused(tmp_path):
-    statements = {"loss": "return getattr(self, 'MEAN'.lower())", "load_dataset": "self.mean = 2"}
-    with open_worker(tmp_path, "1", **statements) as worker, pytest.raises(ConfigurationError, match="mean"):
-        open_epoch(worker, 0)
-
-
-def flip_features_with_scheduled_probability(layer, inputs):
-    probability = 0.001 if layer.call_count < 1000 else 0.002
-    return inputs.flip(1) if random.random() < probability else inputs
-
-
-@NOT_REFUSED
-def test_counter_that_only_changes_a_probability_is_refused(start_engine):
-    with pytest.raises(TaskError, match="keeps state"):
-        start_engine(lambda: build_layer(flip_features_with_scheduled_probability))
 
 
 class OnceErasedSamples(Dataset):
@@ -80,26 +58,6 @@ def test_random_erasure_at_a_samples_first_load_is_refused():
     engine = ClientEngine(RunSettings(TrainingSettings(task=TASK_NAME)), CPU)
     with pytest.raises(TaskError, match="in-place augmentation"):
         SampleLoader(OnceErasedSamples(), engine).load_checked_rows(torch.arange(8).numpy(), "step")
-
-
-def iterate_over_log(layer, inputs):
-    layer.history.append(inputs.mean().item())
-    layer.total = sum(value**2 for value in layer.history)
-
-
-def print_vector_periodically(layer, inputs):
-    if layer.call_count % 100 == 0:
-        print(inputs.mean(0))
-
-
-def pass_counter_to_library(layer, inputs):
-    print(datetime.timedelta(seconds=layer.call_count))
-
-
-@REFUSED
-@pytest.mark.parametrize("write_log", [iterate_over_log, print_vector_periodically, pass_counter_to_library])
-def test_log_that_affects_no_output_is_accepted(start_engine, write_log):
-    assert start_engine(lambda: build_layer(write_log, history=[], total=0.0))[0].is_model_checked
 
 
 class CustomLayerTask(ConfigurableTask):
@@ -131,7 +89,7 @@ def test_instance_of_the_check_leaves_no_change(monkeypatch, task_class):
 
 
 def build_filled_cache_model(task):
-    task.value = 0
+    task.value, task.transient_attributes = 0, ["value", "helper"]
     task.filled_cache = functools.cache(lambda key=None: task.value)
     for key in range(1, MAX_SEARCHED_ITEMS + 2):
         task.filled_cache(key)

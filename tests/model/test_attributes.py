@@ -9,14 +9,14 @@ import pytest
 import torch
 from torch import nn
 
-from gpsl.model.checks.change_guard import MAX_COPIED_BYTES
+from gpsl.model.state.mutable_state import MAX_ARRAY_BYTES
 from tests.replica.trainer.test_restore import alternate_disturbances
-from tests.replica.trainer.test_trainer import SplitRun, TrainerFailedError, fail_over
+from tests.replica.trainer.test_trainer import SplitRun, TrainerFailedError
 from tests.training.reference import assert_weights_close
 from tests.training.tasks import ConfigurableTask
 
 FIRST_STEP = 7
-LARGE_LENGTH = MAX_COPIED_BYTES
+LARGE_LENGTH = MAX_ARRAY_BYTES
 
 
 class Meter:
@@ -103,20 +103,20 @@ RESTORED_CASES = {
     "shared_list": ([0.0], add_through_alias),
     "shared_tensor": (torch.zeros(1), add_through_alias),
     "replaced_large_tensor": (torch.zeros(LARGE_LENGTH), replace_value),
-    "helper_object": ([Meter()], add_to_meter),
+    "large_array": (np.zeros(LARGE_LENGTH), add_in_place),
+    "large_teacher": (nn.Linear(LARGE_LENGTH, 1), add_to_parameter),
     "teacher": (nn.Linear(2, 2), add_to_parameter),
-    "object_of_each_step": (None, store_distribution),
     "string": ("early", assign_once("late")),
     "training_mode": (nn.Dropout(), switch_mode),
     "deleted": (1, delete_once),
 }
 REFUSED_CASES = {
-    "'value' started with more than": (np.zeros(LARGE_LENGTH), add_in_place),
-    "'value._parameters.weight' started with": (nn.Linear(LARGE_LENGTH, 1), add_to_parameter),
-    "'value.0' was created in a step": (None, add_to_meter),
-    "'value' became Phase.LATE": (None, assign_once(Phase.LATE)),
-    "'value' became a builtin_function": (min, assign_once(max)),
-    "'value' became a list of 2 objects": ([], append_object),
+    r"self.value\[0\].total, which is not a plain value": ([Meter()], add_to_meter),
+    "self.value, which has an object of type Normal": (None, store_distribution),
+    "self.value, which has an object of type Meter": (None, add_to_meter),
+    "self.value, which has an object of type Phase": (None, assign_once(Phase.LATE)),
+    "self.value, which has an object of type builtin_function": (min, assign_once(max)),
+    "self.value, which has an object of type": ([], append_object),
 }
 
 
@@ -151,11 +151,3 @@ def test_attribute_that_first_matters_after_the_check_is_restored(name):
 def test_change_that_cannot_be_restored_is_refused(message):
     with pytest.raises(TrainerFailedError, match=message):
         train_case(message)
-
-
-def test_object_that_a_failover_has_lost_is_refused():
-    run = SplitRun({"case": "'value' became Phase.LATE"}, task_name=f"{__name__}:LateStateTask")
-    run.train_window(run.batches[:FIRST_STEP])
-    fail_over(run)
-    with pytest.raises(TrainerFailedError, match=r"'value' became Phase\.LATE"):
-        run.train_window(run.batches[FIRST_STEP:])

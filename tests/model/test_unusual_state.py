@@ -123,31 +123,9 @@ class LazyTask(ConfigurableTask):
         return super().compute_loss(outputs, labels)
 
 
-@pytest.mark.parametrize(
-    ("kind", "message"), [("copy", "which a step created"), ("descriptor", "descriptor")]
-)
+@pytest.mark.parametrize(("kind", "message"), [("copy", "Sequential"), ("descriptor", "FileDescriptor")])
 def test_value_that_a_new_leader_would_create_differently_is_refused(kind, message, tmp_path):
     run = build_run(LazyTask, kind=kind, path=str(tmp_path / "log"), learning_rate=1e-5)
-    with pytest.raises(TrainerFailedError, match=f"'reference.*{message}"):
+    with pytest.raises(TrainerFailedError, match=f"self.reference.*{message}"):
         run.train_windows()
     assert run.completed_steps == 0
-
-
-class LazyWarmupTask(LazyTask):
-    def build_scheduler(self, optimizer, total_steps):
-        return torch.optim.lr_scheduler.LambdaLR(optimizer, lambda step: float(step >= 3))
-
-
-def test_model_that_the_first_step_copies_at_a_rate_of_zero_is_refused():
-    with pytest.raises(TrainerFailedError, match=r"'reference.*which a step created"):
-        build_run(LazyWarmupTask, kind="copy").train_windows()
-
-
-def test_first_step_may_build_a_constant_model_at_a_rate_of_zero():
-    weights = build_run(LazyWarmupTask, kind="constant").train_windows(before_window=fail_over)
-    assert_weights_close(weights, build_run(LazyWarmupTask, kind="constant").train_windows(), 0)
-
-
-def test_first_step_may_build_a_constant_model():
-    weights = build_run(LazyTask, kind="constant").train_windows(before_window=fail_over)
-    assert_weights_close(weights, SplitRun({}).train_windows(), 0)

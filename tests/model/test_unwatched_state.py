@@ -201,21 +201,22 @@ class DeclaredTask(UnpicklableTask):
     ],
 )
 def test_unpicklable_object_that_is_read_indirectly_is_refused(task_class):
-    with pytest.raises((TrainerFailedError, TaskError), match=r"'hasher'.*not accessible"):
+    with pytest.raises((TrainerFailedError, TaskError), match="hasher is an extension's object"):
         assert_same_weights(task_class)
 
 
 @pytest.mark.parametrize(
     ("task_class", "name"),
-    [(ListTask, "hashers.0"), (PassedHelperTask, "helpers.0.hasher"), (ModelAttributeTask, "hasher")],
+    [(ListTask, r"hashers\[0\]"), (PassedHelperTask, r"helpers\[0\].hasher"), (ModelAttributeTask, "hasher")],
 )
 def test_unpicklable_object_in_a_list_or_a_model_is_refused(task_class, name):
-    with pytest.raises((TrainerFailedError, TaskError), match=f"'{name}'.*not accessible"):
+    with pytest.raises((TrainerFailedError, TaskError), match=f"{name} is an extension's object"):
         assert_same_weights(task_class)
 
 
-@pytest.mark.parametrize("task_class", [UnpicklableTask, ResourceTask, DeclaredTask])
-def test_unpicklable_object_that_is_declared_or_that_no_step_reads_is_accepted(task_class):
+@pytest.mark.parametrize("task_class", [UnpicklableTask, ResourceTask])
+def test_unpicklable_object_that_is_transient_is_accepted(monkeypatch, task_class):
+    monkeypatch.setattr(task_class, "transient_attributes", ["hasher", "transforms"])
     assert_same_weights(task_class)
 
 
@@ -255,3 +256,7 @@ def test_changed_flag_that_only_evaluation_reads_before_the_cut_fails_the_evalua
     run.train_windows()
     with pytest.raises(TaskError, match=r"training has changed .* in evaluation mode"):
         evaluate_batches(run, run.batches[:1])
+
+
+def test_unpicklable_object_that_is_a_key_of_the_state_dict_is_accepted():
+    assert_same_weights(DeclaredTask)

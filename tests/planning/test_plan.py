@@ -1,6 +1,7 @@
 import dataclasses
 import json
 import random
+import threading
 import time
 from types import SimpleNamespace
 
@@ -74,7 +75,9 @@ class UnfreezingTask(LowRateTask):
 class ClockedTask(SyntheticTask):
     """Only a server-side step advances the clock, by a random time."""
 
-    clock = SimpleNamespace(now=0.0)
+    clock = threading.local()
+    """The rules for a Task's state cannot see into this object."""
+    clock.now = 0.0
 
     def compute_loss(self, outputs, labels):
         advance_clock(0 * outputs.sum().item() + random.SystemRandom().uniform(0.2, 1.8))

@@ -1,7 +1,5 @@
 """Habits of plain PyTorch programs that depend on whole batches, or on a single process."""
 
-from types import SimpleNamespace
-
 import pytest
 import torch
 from torch import nn
@@ -10,7 +8,13 @@ import gpsl
 from gpsl.errors import TaskError
 from gpsl.model.loading import load_task
 from gpsl.settings import PipelineSettings
-from tests.replica.trainer.test_trainer import BATCH_SIZE, SplitRun, discard_speculative_window, fail_over
+from tests.replica.trainer.test_trainer import (
+    BATCH_SIZE,
+    SplitRun,
+    TrainerFailedError,
+    discard_speculative_window,
+    fail_over,
+)
 from tests.training.reference import assert_weights_close, train_unsplit
 from tests.training.tasks import CLASSES, CUT, ConfigurableTask
 from tests.training.test_late_changes import CountingTask, assert_same_weights, build_run
@@ -81,13 +85,13 @@ def test_views_keep_their_tensor(disturb):
 class WrappingScheduler(torch.optim.lr_scheduler.LRScheduler):
     def __init__(self, optimizer, total_steps):
         self.inner = torch.optim.lr_scheduler.CosineAnnealingLR(optimizer, total_steps)
-        self.progress = SimpleNamespace(step=0)
+        self.step_count = 0
         super().__init__(optimizer)
 
     def get_lr(self):
-        if self.progress.step:
+        if self.step_count:
             self.inner.step()
-        self.progress.step += 1
+        self.step_count += 1
         return self.inner.get_last_lr()
 
 
@@ -158,9 +162,9 @@ class DataAliasTask(CountingTask):
         return loss * (self.center + self.snapshot + self.column).sum()
 
 
-@pytest.mark.parametrize("disturb", [fail_over, discard_speculative_window])
-def test_tensors_share_memory_until_a_step_assigns_their_data(disturb):
-    assert_same_weights(DataAliasTask, disturb)
+def test_step_that_separates_two_tensors_by_their_data_is_refused():
+    with pytest.raises(TrainerFailedError, match="assigned the `data` of"):
+        assert_same_weights(DataAliasTask, fail_over)
 
 
 OPTIMIZERS = []

@@ -9,7 +9,6 @@ import pytest
 import torch
 
 from gpsl.client.passes.engine import ClientEngine
-from gpsl.model.state.codec import Snapshot, decode_state
 from gpsl.replica.messages import trainer_messages as messages
 from gpsl.replica.trainer.build import describe_task_code
 from gpsl.settings import PipelineSettings, RateChange, RunSettings, TrainingSettings
@@ -88,13 +87,9 @@ class LateCounterTask(CountingTask):
 
 
 @pytest.mark.parametrize("factory", ["constant", "closure", "instance", "function"])
-def test_defaultdict_that_a_step_creates_keeps_its_factory(factory):
-    assert_same_weights(LateCounterTask, factory=factory)
-
-
-def test_factory_that_a_state_cannot_store_is_named():
-    with pytest.raises(TrainerFailedError, match="create the defaultdict in __init__"):
-        build_run(LateCounterTask, factory="object").train_windows(before_window=fail_over)
+def test_defaultdict_that_a_step_creates_with_a_function_is_refused(factory):
+    with pytest.raises(TrainerFailedError, match="a defaultdict that a step has created"):
+        assert_same_weights(LateCounterTask, factory=factory)
 
 
 class DescriptorTask(CountingTask):
@@ -103,34 +98,15 @@ class DescriptorTask(CountingTask):
         self.own_descriptor = getattr(sys, self.config["stream"]).fileno()
 
     def change_loss(self, loss):
-        descriptor = sys.__stderr__.fileno()
-        self.descriptor = descriptor
         return loss
 
 
-def test_descriptor_of_the_constructor_is_not_copied_and_that_of_a_step_is_refused():
+def test_descriptor_of_the_constructor_is_not_copied():
     run = build_run(DescriptorTask, stream="__stdout__")
-    with pytest.raises(TrainerFailedError, match="'descriptor' is a file descriptor"):
-        run.train_windows()
-    assert run.completed_steps == CHANGE_STEP - 1
+    run.train_windows()
     run.settings = RunSettings(run.settings.training, task={"stream": "__stderr__"})
     fail_over(run)
     assert run.trainer._engine.model.task.own_descriptor == sys.__stderr__.fileno()
-
-
-def test_descriptor_in_a_state_of_format_3_is_ignored():
-    run, snapshot = build_run(DescriptorTask, stream="__stdout__"), Snapshot()
-    run.train_window(run.batches[:1])
-    trees = decode_state(run.state)
-    trees["server"]["other_attributes"][""][0]["own_descriptor"] = 999
-    for name, tree in trees.items():
-        snapshot.add_tree(name, tree)
-    run.state = memoryview(snapshot.encode_state())
-    fail_over(run)
-    run.trainer._evaluator.load_state(run.state, run.layout)
-    run.train_window(run.batches[1:2])
-    for task in (run.trainer._engine.model.task, run.trainer._evaluator._model.task):
-        assert task.own_descriptor == sys.__stdout__.fileno()
 
 
 class LatePenaltyTask(CountingTask):
@@ -216,24 +192,6 @@ def test_validation_does_not_roll_back_a_large_global():
     assert_weights_close(
         build_run(MemoryBankTask).train_windows(before_window=validate_initial_state), expected, 0
     )
-
-
-class BankMetricTask(MemoryBankTask):
-    def compute_metrics(self, outputs, labels):
-        return {"bank": MEMORY_BANK[0].item()}
-
-
-def test_validation_reads_the_committed_value_of_a_large_global():
-    MEMORY_BANK.zero_()
-    run = build_run(BankMetricTask)
-    initial_state, (inputs, labels) = run.state, run.batches[0]
-    run.train_windows()
-    run.state = initial_state
-    run.send_request(messages.BeginEvaluation(0, state_digest=DIGEST, layout=run.layout, thread_count=1))
-    activations = run.engine.run_validation(run.versions[0], inputs)
-    run.send_request(messages.EvaluateRows(0, 0, activations, labels.numpy().data.cast("B")))
-    (reply,) = run.send_request(messages.FinishEvaluation(0, step=0, missing_clients=[]))
-    assert reply.result.metrics["bank"] == 0 < MEMORY_BANK[0]
 
 
 class SchedulerCounterTask(ConfigurableTask):

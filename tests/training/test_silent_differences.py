@@ -24,7 +24,6 @@ INPUTS = torch.randn(3, FEATURES, generator=torch.Generator().manual_seed(0))
 HOOKS = {
     "scalar": lambda task, outputs: task.unread_values.append(outputs.abs().mean()),
     "read tensor": lambda task, outputs: task.features.append(outputs),
-    "unread tensor": lambda task, outputs: task.unread_values.append(outputs * outputs[0, 0].exp()),
     "rare mixing": lambda _, outputs: outputs[torch.randperm(2)] if torch.rand(()) < 0.2 else outputs,
     "torch gate": lambda _, outputs: outputs[torch.randperm(2)] if torch.rand(1) < 0.001 else outputs,
     "python gate": lambda _, outputs: outputs if random.random() < 0.999 else outputs.flip(0),
@@ -112,11 +111,6 @@ class RecorderListTask(ConfigurableTask):
         return outputs.mean() + sum(recorder.compute_penalty() for recorder in self.recorders)
 
 
-class ServerRecorderTask(RecorderListTask):
-    def compute_loss(self, outputs, labels):
-        return self.recorders[-1].compute_penalty() + self.server_recorder.output.mean()
-
-
 class PenalizedSplitTask(ConfigurableTask):
     def build_halves(self):
         self.model = nn.Sequential(nn.Linear(FEATURES, CUT), nn.Tanh(), nn.Linear(CUT, CLASSES))
@@ -139,7 +133,11 @@ def build_engine(hook, task_class=HookTask, **options):
 
 @pytest.mark.parametrize(
     ("hook", "message"),
-    [("scalar", "scalar in an object"), ("read tensor", "in 'features'"), ("rare mixing", "other samples")],
+    [
+        ("scalar", "stores a differentiable tensor"),
+        ("read tensor", "a pass changes .*features"),
+        ("rare mixing", "other samples"),
+    ],
 )
 def test_client_side_hook_that_split_training_would_change_is_refused(hook, message):
     with pytest.raises(TaskError, match=message):
@@ -188,21 +186,13 @@ def test_client_side_sparse_adam_is_refused_with_the_cause():
     ],
 )
 def test_client_side_tensor_that_the_loss_reads_indirectly_is_refused(task_class):
-    with pytest.raises(TaskError, match="stores a differentiable tensor"):
+    with pytest.raises(TaskError, match=r"a pass changes|stores a differentiable tensor"):
         build_engine("read tensor", task_class).check_model(INPUTS[[0, 1]], INPUTS[[0, 2]])
 
 
-@pytest.mark.parametrize(
-    "hook", ["unread tensor", "dropout", "rare noise", "stochastic depth", "rejection sampling"]
-)
+@pytest.mark.parametrize("hook", ["dropout", "rare noise", "stochastic depth", "rejection sampling"])
 def test_harmless_client_side_hook_is_accepted(hook):
     engine = build_engine(hook)
-    engine.check_model(INPUTS[[0, 1]], INPUTS[[0, 2]])
-    assert engine.is_model_checked
-
-
-def test_loss_may_read_a_server_side_recorder_of_the_same_class():
-    engine = build_engine("", ServerRecorderTask)
     engine.check_model(INPUTS[[0, 1]], INPUTS[[0, 2]])
     assert engine.is_model_checked
 
@@ -240,3 +230,9 @@ def test_several_client_threads_add_an_indexed_gradient_in_one_order():
 
 def test_compiled_functions_round_alike_in_every_call():
     subprocess.run([sys.executable, "-c", COMPILED_PROGRAM], check=True)
+
+
+def test_differentiable_tensor_in_a_transient_attribute_is_refused(monkeypatch):
+    monkeypatch.setattr(ConfigurableTask, "transient_attributes", ["features"])
+    with pytest.raises(TaskError, match="stores a differentiable tensor"):
+        build_engine("read tensor").check_model(INPUTS[[0, 1]], INPUTS[[0, 2]])

@@ -20,7 +20,6 @@ import msgspec
 import numpy as np
 import torch
 
-from gpsl.model.checks.access_paths import iterate_code_objects
 from gpsl.model.object_kinds import UNSEARCHED_PACKAGES, is_installed_module, is_module_namespace
 from gpsl.model.randomness import derive_seed
 from gpsl.model.seed_recovery import has_explicit_seed
@@ -159,6 +158,14 @@ def _list_function_children(function: types.FunctionType) -> Iterator[tuple[int 
             yield name, (value := function.__globals__[name])
             if type(value) is types.ModuleType and not _is_library(vars(value).get("__name__")):
                 yield from ((f"{name}.{key}", vars(value).get(key)) for key in names)
+
+
+def iterate_code_objects(code: types.CodeType) -> Iterator[types.CodeType]:
+    """Yield `code` and the code objects of its nested functions."""
+    yield code
+    for constant in code.co_consts:
+        if isinstance(constant, types.CodeType):
+            yield from iterate_code_objects(constant)
 
 
 def iterate_code_names(code: types.CodeType) -> Iterator[str]:

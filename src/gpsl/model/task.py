@@ -3,7 +3,7 @@
 import contextlib
 import inspect
 from abc import ABC, abstractmethod
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, cast
@@ -39,6 +39,12 @@ class Task(ABC):
 
     pipeline: PipelineSettings = PipelineSettings()
     """The run's pipeline settings. They are set before the optimizers are built."""
+
+    transient_attributes: Collection[str] = ()
+    """The names of caches and scratch values, in any object or module of the Task.
+
+    They return to their initial values before each step and each client-side pass, so they carry no state.
+    """
 
     _run_settings: RunSettings = RunSettings()
     """For the properties of a stored run that its models depend on."""
@@ -129,11 +135,12 @@ class Task(ABC):
         return prefix_state_dicts(client_state, server_state)
 
 
-def list_declared_names(task: Task) -> set[str]:
-    """Return the keys of the Task's `state_dict`, and the names that its `load_state_dict` uses."""
-    methods = (vars(cls).get("load_state_dict") for cls in type(task).__mro__)
+def list_declared_names(kind: type) -> set[str]:
+    """Return the names in the class's own `load_state_dict` and `set_extra_state`, which restore them."""
+    classes = (cls for cls in kind.__mro__ if not cls.__module__.startswith("torch."))
+    methods = (vars(cls).get(name) for cls in classes for name in ("load_state_dict", "set_extra_state"))
     codes = (inspect.unwrap(method).__code__ for method in methods if inspect.isfunction(method))
-    return {*task.state_dict(), *(name for code in codes for name in code.co_names)}
+    return {name for code in codes for name in code.co_names}
 
 
 def prefix_state_dicts(

@@ -75,7 +75,7 @@ def train_local_run(
             completed_steps += window.step_count
             report_progress(min(1.0, completed_steps / run.engine.plan.total_steps))
     if run.is_abandoned:
-        run.engine.model.task_state.variables.reset_attributes()
+        run.engine.model.state.reset_values()
         successor = msgspec.structs.replace(workload, training=workload.derive_successor().training)
         local_run = train_local_run(successor, data_directories, device, report_progress)
         return msgspec.structs.replace(local_run, abandoned_windows=windows)

@@ -1,6 +1,5 @@
 """State that the optimizers' builders create, through failovers and continuations."""
 
-import numpy as np
 import pytest
 import torch
 from msgspec.structs import replace
@@ -79,7 +78,7 @@ class LookaheadTask(CountingTask):
         return Lookahead(super().build_optimizer(parameters))
 
 
-@pytest.mark.parametrize("task_class", [PlateauTask, DecoratedHookTask, AnchorTask, LookaheadTask])
+@pytest.mark.parametrize("task_class", [PlateauTask, AnchorTask, LookaheadTask])
 def test_failover_restores_the_state(task_class):
     weights = assert_same_weights(task_class)
     with pytest.raises(AssertionError):
@@ -125,7 +124,7 @@ class AccumulatingTask(ServerOptimizerTask):
     ("task_class", "message", "completed_steps"),
     [
         (LateHookTask, "gradient hook of the parameter '0.weight'", CHANGE_STEP - 1),
-        (SecondOptimizerTask, "'second' is an additional Adam", CHANGE_STEP - 1),
+        (DecoratedHookTask, r"post_hooks.*\.step", 0),
         (AccumulatingTask, "zero_grad keeps gradients", 0),
     ],
 )
@@ -301,37 +300,9 @@ class LateViewTask(CountingTask):
 
 
 @pytest.mark.parametrize("kind", ["row", "column", "same tensor", "initial tensor", "parameter"])
-def test_view_that_a_step_creates_keeps_its_tensor(kind):
-    assert_same_weights(LateViewTask, kind=kind)
-
-
-class ServerTensorViewTask(LateViewTask):
-    def change_loss(self, loss):
-        if self.step == CHANGE_STEP:
-            self.server.scales = torch.ones(2, 2)
-            self.row = self.server.scales[0]
-        (self.row if self.config["uses_stored_view"] else self.server.scales[0]).mul_(0.5)
-        return loss * self.server.scales.mean()
-
-
-@pytest.mark.parametrize("uses_stored_view", [False, True])
-def test_view_in_the_task_keeps_the_tensor_of_the_server_model(uses_stored_view):
-    assert_same_weights(ServerTensorViewTask, uses_stored_view=uses_stored_view)
-
-
-class ServerViewTask(LateViewTask):
-    def change_loss(self, loss):
-        owner = self.server if self.config["kind"] == "server model" else self
-        if self.step == CHANGE_STEP:
-            owner.scales = np.ones((2, 2)) if self.config["kind"] == "NumPy" else torch.ones(2, 2)
-            owner.row = owner.scales[0]
-        owner.row *= 0.5
-        return loss * owner.scales.mean()
-
-
-@pytest.mark.parametrize("kind", ["server model", "NumPy"])
-def test_view_keeps_a_base_with_the_same_owner(kind):
-    assert_same_weights(ServerViewTask, kind=kind)
+def test_view_that_a_step_creates_is_refused(kind):
+    with pytest.raises(TrainerFailedError, match="share memory"):
+        assert_same_weights(LateViewTask, kind=kind)
 
 
 class AccumulatorTask(CountingTask):
@@ -359,5 +330,10 @@ def test_restored_view_does_not_merge_its_base_with_an_equal_initial_tensor():
     assert_same_weights(AccumulatorTask, assigns_data=False)
 
 
-def test_initial_tensor_keeps_the_data_that_a_step_has_assigned():
-    assert_same_weights(AccumulatorTask, assigns_data=True)
+def test_assigned_data_that_another_tensor_has_is_refused():
+    with pytest.raises(TrainerFailedError, match="assigned the `data` of"):
+        assert_same_weights(AccumulatorTask, assigns_data=True)
+
+
+def test_failover_restores_an_additional_optimizer():
+    assert_same_weights(SecondOptimizerTask)

@@ -121,7 +121,7 @@ def train_task(build_scheduler, optimizer_class, min_window_steps, change_betwee
                         change_between_bursts(task, model.server)
             results.append(end.value.value)
     weights = [bytes(encode_tensor(parameter)) for parameter in model.server.parameters]
-    return [*results, *weights, model.server.read_rates(), model.server.own_changes.changes], yield_count
+    return [*results, *weights, model.server.read_rates()], yield_count
 
 
 def count_yields(build_scheduler, optimizer_class=torch.optim.Adam, **options):

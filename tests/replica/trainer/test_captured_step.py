@@ -4,6 +4,7 @@ import contextlib
 import itertools
 import random
 import types
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -268,7 +269,7 @@ def train_model(monkeypatch, is_captured, build_model, change=None, build_optimi
         wrap_optimizer_step=contextlib.nullcontext,
     )
     task = types.SimpleNamespace(compute_loss=functional.cross_entropy, transform_batch=None)
-    split_model = types.SimpleNamespace(client=server, server=server, task=task)
+    split_model = types.SimpleNamespace(client=server, server=server, task=task, state=mock.Mock())
     trainer = ServerTrainer(split_model, TrainingSettings(BATCH_SIZE), LAYOUT, torch.device("cpu"))
     batches = [
         (torch.randn(BATCH_SIZE, WIDTH), torch.randint(CLASSES, (BATCH_SIZE,))) for _ in range(STEP_COUNT)

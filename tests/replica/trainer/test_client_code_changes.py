@@ -69,10 +69,10 @@ CHANGES = {
     "buffer": (lambda model: model.gain.fill_(2), "an operation"),
     "layer_attribute": (lambda model: setattr(model.body[0].dropout, "p", 0.5), "body.0.dropout.p"),
     "layer_mode": (lambda model: model.body[0].dropout.eval(), "body.0.dropout.training"),
-    "requires_grad": (lambda model: model.body[0].requires_grad_(False), "body.0.bias.requires_grad"),
-    "shared_config": (lambda model: setattr(model.config, "scale", 2), "body.0.config.scale"),
+    "requires_grad": (lambda model: model.body[0].requires_grad_(False), "body.0.weight.requires_grad"),
+    "shared_config": (lambda model: setattr(model.config, "scale", 2), "config.scale"),
     "global": (lambda model: OPTIONS.update(scale=2), "OPTIONS.scale"),
-    "server_only": (lambda model: setattr(model.config, "head_scale", 2), None),
+    "server_only": (lambda model: setattr(model, "head_offset", 2), None),
 }
 
 
@@ -108,12 +108,12 @@ def start_run(**config):
 @pytest.mark.parametrize("change", [name for name, (_, path) in CHANGES.items() if path])
 def test_no_step_commits_after_a_change(change):
     run = start_run(change=change)
-    with pytest.raises(TrainerFailedError, match=f"training has changed .*{CHANGES[change][1]}"):
+    with pytest.raises(TrainerFailedError, match=f"changed .*{CHANGES[change][1]}"):
         run.train_windows()
     assert CHANGE_STEP - 1 <= run.completed_steps <= CHANGE_STEP
 
 
-@pytest.mark.parametrize("change", ["branch", "layer_attribute"])
+@pytest.mark.parametrize("change", ["branch", "layer_mode"])
 def test_failover_does_not_hide_a_change(change):
     run = start_run(change=change)
     run.train_window(run.batches[:CHANGE_STEP])
@@ -123,7 +123,7 @@ def test_failover_does_not_hide_a_change(change):
 
 
 def test_change_of_the_trainers_own_client_half_is_refused():
-    with pytest.raises(TrainerFailedError, match=r"client model reads .*body\.0\.dropout\.p"):
+    with pytest.raises(TrainerFailedError, match=r"body\.0\.dropout\.p, which the client model holds"):
         start_run(change="layer_attribute", half="client").train_windows()
 
 
@@ -223,3 +223,11 @@ def test_server_builder_may_export_a_module_strictly():
     run = SplitRun({"change": "server_only", "model_class": "Flagged"}, task_name=f"{__name__}:ExportingTask")
     run.train_window(run.batches[:1])
     assert run.completed_steps == 1
+
+
+def test_restore_does_not_hide_a_frozen_client_side_parameter():
+    run = start_run(change="requires_grad")
+    for _ in range(2):
+        with pytest.raises(TrainerFailedError, match="requires_grad"):
+            run.train_window(run.batches)
+        run.restore_state()

@@ -4,7 +4,7 @@ import pytest
 import torch
 
 from gpsl.model.loading import load_task
-from gpsl.model.state.codec import decode_state
+from gpsl.replica.trainer.state.built_values import decode_trees
 from gpsl.replica.trainer.state.halves import SplitModel
 from gpsl.settings import PipelineSettings, RunSettings, TrainingSettings
 from tests.training.tasks import ConfigurableTask
@@ -28,7 +28,7 @@ class ScheduledTask(ConfigurableTask):
             return LateDecayScheduler(optimizer, total_iters=total_steps - 2)
         if self.config["name"] == "RMSprop":
             factors = torch.linspace(1, 0, total_steps).tolist()
-            return torch.optim.lr_scheduler.LambdaLR(optimizer, lambda _: factors.pop(0))
+            return torch.optim.lr_scheduler.LambdaLR(optimizer, lambda step: factors[step])
         return torch.optim.lr_scheduler.OneCycleLR(optimizer, 0.3, total_steps)
 
 
@@ -49,6 +49,6 @@ def test_continued_optimizer_has_the_values_of_the_longer_schedule(name, key):
         return [half.optimizer.state_dict()["param_groups"][0] for half in (model.client, model.server)]
 
     finished, continued, expected = build_model(8, 8), build_model(24, 0), build_model(24, 8)
-    continued.load_state(decode_state(finished.encode_state()), replanned_steps=8)
+    continued.load_state(decode_trees(finished.encode_state()), replanned_steps=8)
     assert get_values(continued) == get_values(expected)
     assert get_values(finished)[0][key] != get_values(expected)[0][key]

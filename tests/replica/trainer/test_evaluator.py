@@ -1,14 +1,13 @@
 """The metrics are those of a plain validation loop, and validation leaves the trainer unchanged."""
 
 import itertools
-from unittest.mock import Mock, patch
+from unittest.mock import Mock
 
 import pytest
 import torch
 
 import gpsl
 from gpsl.client.passes.engine import ClientEngine
-from gpsl.model.state import attributes
 from gpsl.model.tensors import encode_tensor, get_row_type
 from gpsl.replica.messages import trainer_messages as messages
 from gpsl.replica.trainer.core import Trainer
@@ -192,20 +191,10 @@ def test_pooled_metrics_are_computed_without_gradients(monkeypatch):
     assert run_evaluation([[[1, 3], [1, 1]]]).metrics["scaled"] == 2
 
 
-def test_passes_do_not_copy_a_large_nested_attribute(monkeypatch):
-    partition, counts = {client: list(range(600)) for client in range(200)}, []
-    monkeypatch.setattr(RegressionTask, "__init__", lambda self: setattr(self, "partition", partition))
-    for client_count in (1, 5):
-        with patch.object(attributes, "encode_tree", wraps=attributes.encode_tree) as encode_tree:
-            run_evaluation([[[1, 3], [1, 1]]] * client_count)
-        counts.append(sum(call.args[0] is partition for call in encode_tree.call_args_list))
-    assert counts[0] == counts[1] > 0
-
-
 def test_in_place_change_of_a_large_attribute_fails_the_evaluation(monkeypatch):
     monkeypatch.setattr(RegressionTask, "__init__", lambda self: setattr(self, "counts", torch.zeros(2**15)))
     monkeypatch.setattr(RegressionTask, "compute_loss", lambda self, *_: self.counts.add_(1)[0])
-    with pytest.raises(AssertionError, match="validation changed the attribute"):
+    with pytest.raises(AssertionError, match=r"validation changed self.counts"):
         run_evaluation([[[1, 3], [1, 1]]])
 
 

@@ -196,11 +196,8 @@ class SchedulerReferenceTask(SharedValueTask):
 
 class NestedLambdaTask(SharedValueTask):
     def build_scheduler(self, optimizer, total_steps):
-        calls = []
-
         def compute_factor(step):
-            calls.append(step)
-            return getattr(self, "SCALE".lower()).item() * random.random() / len(calls)
+            return getattr(self, "SCALE".lower()).item() * random.random() / (step + 1)
 
         warm_up = torch.optim.lr_scheduler.LinearLR(optimizer, total_iters=3)
         decay = torch.optim.lr_scheduler.LambdaLR(optimizer, compute_factor)
@@ -285,5 +282,5 @@ class LateHookTask(ClientRateSettingTask):
 
 
 def test_hook_that_a_step_adds_to_a_pipelined_optimizer_is_refused():
-    with pytest.raises(TrainerFailedError, match="changed the client-side optimizer's hooks"):
+    with pytest.raises(TrainerFailedError, match=r"changed client_optimizer._optimizer_step_pre_hooks"):
         train_windows(LateHookTask)

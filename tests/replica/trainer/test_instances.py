@@ -1,10 +1,8 @@
 """A builder is called once on an instance of the Task, and no check runs in the instance that trains."""
 
 import functools
-import gc
 import io
 import os
-import weakref
 
 import numpy as np
 import pytest
@@ -182,7 +180,7 @@ def test_instance_that_trains_takes_only_the_steps_of_the_run(monkeypatch):
 
 def test_edit_of_a_shared_tensor_is_refused(monkeypatch):
     monkeypatch.setattr(CachedWeightTask, "weight", torch.ones_like(build_network()[4].weight))
-    with pytest.raises(TrainerFailedError, match=r"changes CachedWeightTask\.weight again"):
+    with pytest.raises(TrainerFailedError, match=r"changes .*CachedWeightTask\.weight again"):
         start_run(CachedWeightTask)
 
 
@@ -214,52 +212,3 @@ def test_edit_of_a_cached_state_dict_is_refused(edit):
 def test_unseeded_initialization_beside_a_cached_state_dict_is_accepted():
     load_pretrained_state.cache_clear()
     assert start_run(CachedStateTask, edit="unseeded").get_weights()["server.4.weight"].eq(1).all()
-
-
-class LateLogTask(BatchSizeTask):
-    step_count = 0
-
-    def compute_loss(self, outputs, labels):
-        if self.step_count == 0:
-            self.log_file = open(self.config["path"], "a", buffering=1)  # noqa: SIM115
-        self.step_count += 1
-        self.log_file.write(f"{self.step_count}\n")
-        return super().compute_loss(outputs, labels)
-
-
-def test_new_leader_opens_the_log_of_the_first_step_in_another_instance(monkeypatch, tmp_path):
-    monkeypatch.setattr(torch.nn, "batch_sizes", [], raising=False)
-    run = start_run(LateLogTask, path=str(path := tmp_path / "log"))
-    run.train_window(run.batches[:2])
-    torch.nn.batch_sizes.clear()
-    fail_over(run)
-    assert id(run.trainer._engine.model.task) not in dict(torch.nn.batch_sizes)
-    run.train_window(run.batches[2:3])
-    assert path.read_text().endswith("\n3\n")
-
-
-class TaskLog:
-    def __init__(self, task):
-        self.task, self.file = task, open(task.config["path"], "a", buffering=1)  # noqa: SIM115
-        weakref.finalize(task, self.file.close)
-
-
-class ReferringLogTask(BatchSizeTask):
-    step_count = 0
-
-    def compute_loss(self, outputs, labels):
-        if self.step_count == 0:
-            self.log = TaskLog(self)
-        self.step_count += 1
-        self.log.file.write(f"{self.log.task.step_count}\n")
-        return super().compute_loss(outputs, labels)
-
-
-def test_log_that_the_finalizer_of_its_task_closes_stays_open_after_a_failover(monkeypatch, tmp_path):
-    monkeypatch.setattr(nn, "batch_sizes", [], raising=False)
-    run = start_run(ReferringLogTask, path=str(path := tmp_path / "log"))
-    run.train_window(run.batches[:2])
-    fail_over(run)
-    gc.collect()
-    run.train_window(run.batches[2:3])
-    assert path.read_text().endswith("\n3\n")

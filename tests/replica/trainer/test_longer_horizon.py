@@ -1,7 +1,5 @@
 """A client's entry and a continuation give the rates of a longer run, or are refused as ambiguous."""
 
-import contextlib
-import itertools
 import random
 
 import pytest
@@ -11,7 +9,6 @@ from torch.optim import lr_scheduler
 
 from gpsl.model.state.codec import Snapshot, decode_state
 from gpsl.replica.messages import trainer_messages as messages
-from gpsl.replica.trainer.optimizers import own_rate_changes
 from gpsl.settings import RateChange
 from tests.replica.trainer.test_trainer import DIGEST, STEP_COUNT, SplitRun, TrainerFailedError, fail_over
 from tests.training.tasks import ConfigurableTask
@@ -38,7 +35,7 @@ class HalvingCosineTask(HalvingTask):
         return torch.optim.lr_scheduler.CosineAnnealingLR(optimizer, total_steps)
 
 
-def train_across_entry(task_type, assigned_rates="repeat"):
+def train_across_entry(task_type, assigned_rates="keep"):
     run = SplitRun({}, task_name=f"{__name__}:{task_type.__name__}")
     for batch in run.batches[:4]:
         run.train_window([batch])
@@ -191,15 +188,14 @@ def assert_rates_of_a_longer_run(run, plan):
 
 def assert_refused_until_chosen(run, assigned_rates, is_entry=False):
     plan = change_horizon(run, 2 * STEP_COUNT, is_entry=is_entry)
-    with pytest.raises(TrainerFailedError, match=r"ambiguous after total_steps changed from 12 to 24"):
+    with pytest.raises(TrainerFailedError, match=r"from 12 to 24, but .* has set a rate"):
         assert_rates_of_a_longer_run(run, plan)
     assert_rates_of_a_longer_run(run, replace(plan, assigned_rates=assigned_rates))
 
 
-@pytest.mark.parametrize("change", ["none", "plateau"])
 @pytest.mark.parametrize("name", SCHEDULERS)
-def test_scheduler_and_plateau_reductions_continue_without_a_choice(name, change):
-    run = train_run(name, change)
+def test_scheduler_alone_continues_without_a_choice(name):
+    run = train_run(name, "none")
     for total_steps, factor, is_entry in (
         (24, 3.0, False),
         (30, 3.0, True),
@@ -210,46 +206,15 @@ def test_scheduler_and_plateau_reductions_continue_without_a_choice(name, change
         run.train_window(run.batches[:1])
 
 
-@pytest.mark.parametrize(
-    ("name", "change", "assigned_rates"),
-    [
-        *((name, "twice", "repeat") for name in SCHEDULERS),
-        ("lambda", "base rate", "repeat"),
-        ("cosine", "minimum", "discard"),
-        ("step", "reversed", "repeat"),
-        ("step", "cooldown", "discard"),
-        ("constant", "bounded decay", "repeat"),
-        ("cosine", "warm-up", "repeat"),
-        ("lambda", "twice", "refuse"),
-        *itertools.product(
-            ("constant", "step", "lambda"), ("tensor decay", "rounded decay", "warm-up"), ["repeat"]
-        ),
-    ],
-)
-def test_continuations_reach_the_rate_of_a_run_that_began_with_their_horizon(name, change, assigned_rates):
-    run = train_run(name, change)
-    assert_rates_of_a_longer_run(run, replace(change_horizon(run, 24), assigned_rates=assigned_rates))
-    run.train_window(run.batches[:1])
-    assert_rates_of_a_longer_run(run, replace(change_horizon(run, 36, 3.0), assigned_rates=assigned_rates))
-
-
-@pytest.mark.parametrize("change", ["warm-up", "bounded decay", "even steps"])
-@pytest.mark.parametrize("name", ["step", "lambda"])
-def test_merged_changes_give_the_same_rate(monkeypatch, name, change):
-    monkeypatch.setattr(own_rate_changes, "MAX_CHANGES_PER_RATE", 2)
-    run = train_run(name, change)
-    assert_rates_of_a_longer_run(run, replace(change_horizon(run, 24, 3.0), assigned_rates="repeat"))
+@pytest.mark.parametrize("change", ["plateau", "twice", "bounded decay", "tensor decay", "warm-up"])
+@pytest.mark.parametrize("name", ["constant", "step"])
+def test_assigned_rate_is_refused_until_the_saved_schedulers_are_kept(name, change):
+    assert_refused_until_chosen(train_run(name, change), "keep")
 
 
 @pytest.mark.parametrize("is_entry", [False, True])
 def test_reduction_that_followed_from_the_old_horizon_is_refused_until_discarded(is_entry):
     assert_refused_until_chosen(train_run("step", "late reduction", STEP_COUNT - 1), "discard", is_entry)
-
-
-@pytest.mark.parametrize("name", ["cosine", "sequential"])
-def test_decay_in_each_step_is_refused_until_repeated(monkeypatch, name):
-    monkeypatch.setattr(own_rate_changes, "MAX_CHANGES_PER_RATE", 2)
-    assert_refused_until_chosen(train_run(name, "each step"), "repeat")
 
 
 @pytest.mark.parametrize("seed", range(16))
@@ -261,7 +226,7 @@ def test_random_horizon_change_gives_the_rates_of_a_longer_run_or_is_refused(see
     try:
         assert_rates_of_a_longer_run(run, plan)
     except TrainerFailedError as error:
-        if change == "plateau" or "cluster.assigned_rates" not in str(error):
+        if "cluster.assigned_rates" not in str(error):
             raise
 
 
@@ -269,37 +234,12 @@ def replace_recorded_changes(run, entries):
     snapshot = Snapshot()
     for name, tree in decode_state(run.state).items():
         if name in ("client", "server"):
-            tree = {key: value for key, value in tree.items() if not key.endswith("rate_changes")} | entries
+            tree = {key: value for key, value in tree.items() if key != "has_assigned_rate"} | entries
         snapshot.add_tree(name, tree)
     run.state = memoryview(snapshot.encode_state())
 
 
-def test_change_that_release_0_3_0_has_not_recorded_is_refused_until_repeated():
-    run = train_run("linear", "twice", 9)
-    replace_recorded_changes(run, {})
-    fail_over(run)
-    run.train_window(run.batches[:1])
-    assert_refused_until_chosen(run, "repeat")
-
-
-@pytest.mark.parametrize("reduction", [1, 10])
-def test_unrecorded_change_is_found_at_the_end_of_a_long_cosine_schedule(reduction):
-    run = train_run("cosine", "none", 0)
-    engine, run.completed_steps = run.trainer._engine, 10_000
-    engine.initialize_state(run.pipeline, 10_000)
-    plan = messages.RunPlan(run.pipeline, 10_000, run.layout, 0.3, RateChange(0, 10_000, 1.0))
-    engine.restore_state(engine.encode_state(), plan)
-    engine.model.server.optimizer.param_groups[0]["lr"] /= reduction
-    for half in (engine.model.client, engine.model.server):
-        half.advance_scheduler(10_000)
-    run.state = engine.encode_state()
-    replace_recorded_changes(run, {})
-    with pytest.raises(TrainerFailedError, match="ambiguous") if reduction > 1 else contextlib.nullcontext():
-        assert_rates_of_a_longer_run(run, change_horizon(run, 12_000))
-
-
-def test_plateau_reductions_that_release_0_4_0_has_recorded_continue():
-    run = train_run("constant", "plateau")
-    records = [(4, 0.1, 0.1, 0.01, False, 0.01), (8, 0.1, 0.01, 0.001, False, 0.001)]
-    replace_recorded_changes(run, {"own_rate_changes": {"lr 0": records}})
-    assert_rates_of_a_longer_run(run, change_horizon(run, 24))
+def test_changes_that_release_0_6_0_has_recorded_count_as_assigned_rates():
+    run = train_run("constant", "twice")
+    replace_recorded_changes(run, {"rate_changes": {"lr 0": [(2, 0.5, 0.0, True, 2, 6)]}})
+    assert_refused_until_chosen(run, "keep")

@@ -124,7 +124,7 @@ def test_server_structure_follows_plain_pytorch_through_restores(change, selecti
         ("unfreeze", 1, "'0.weight' was unfrozen"),
         ("client_buffer", 2, "tensor 'scale', so the result would depend on timing"),
         ("client_weight", 2, "tensor 'weight', so the result would depend on timing"),
-        ("replaced_buffer", 1, "replaced the client-side tensor 'scale'"),
+        ("replaced_buffer", 1, "changed client.scale, which the client model holds"),
     ],
 )
 def test_unsupported_change_is_refused_before_its_step_commits(change, depth, message):

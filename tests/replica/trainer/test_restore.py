@@ -1,9 +1,9 @@
 """Ordinary PyTorch equals plain training through failovers, or is refused before the first step."""
 
 import datetime
-import hashlib
 import itertools
 import math
+import threading
 import types
 
 import msgspec
@@ -180,10 +180,15 @@ def build_head_with_closure():
     return Head(lambda _, inputs: scale_by_history(state, inputs))
 
 
-def build_head_with_hash():
-    """The state of an extension module's object is invisible."""
-    digest = hashlib.sha256()
-    return Head(lambda _, inputs: digest.update(b"step") or inputs * digest.digest()[0] / 256)
+def build_head_with_hidden_counter():
+    """The attributes of a `threading.local` are invisible, like a library's global variables."""
+    counts = threading.local()
+
+    def scale_inputs(_, inputs):
+        counts.step = getattr(counts, "step", 0) + 1
+        return inputs * counts.step
+
+    return Head(scale_inputs)
 
 
 def build_scheduler_with_iterator(optimizer, _):
@@ -222,13 +227,12 @@ VALID_CASES = {
     "counter": describe_case(lambda: Head(lambda head, inputs: inputs * (1 + head.call_count // 8))),
     "tensor_attribute": describe_case(lambda: Head(center_inputs, center=torch.zeros(CUT))),
     "list_attribute": describe_case(lambda: nn.Sequential(Head(scale_by_history, history=[]))),
-    "lazy_submodule_and_hook": describe_case(lambda: nn.Sequential(Head(add_members, inner=nn.Identity()))),
     "unencodable_constant": describe_case(lambda: Head(lambda _, inputs: inputs, file_names=["\udc80"])),
     "optimizer_attribute": describe_case(optimizer=HiddenMomentumSGD),
     "client_optimizer_attribute": describe_case(
         optimizer=HiddenMomentumSGD, variant=VARIANTS["frozen_server"]
     ),
-    "closure": describe_case(build_head_with_closure),
+    "optimizer in a closure": describe_case(optimizer=build_momentum_in_closure),
     "extra_state": describe_case(lambda: ExtraStateHead(scale_by_history, history=[])),
     "torchscript": describe_case(lambda: torch.jit.script(nn.BatchNorm1d(CUT))),
     "unused_with_weight_decay": describe_case(variant=Variant(PartlyUsedLayer)),
@@ -269,11 +273,11 @@ VALID_CASES = {
     ),
 }
 INVALID_CASES = {
-    "counter' is a count whose state has changed": describe_case(scheduler=build_scheduler_with_iterator),
-    "the loss of step 3 differs from plain PyTorch": describe_case(build_head_with_hash),
-    "the loss of step 4 differs": describe_case(optimizer=build_momentum_in_closure),
-    "client-side tensor '0.weight' differs": describe_case(
-        optimizer=build_momentum_in_closure, variant=VARIANTS["frozen_server"]
+    "counter, which is not a plain value": describe_case(scheduler=build_scheduler_with_iterator),
+    "the loss of step 3 differs from plain PyTorch": describe_case(build_head_with_hidden_counter),
+    "history, which is not a plain value": describe_case(build_head_with_closure),
+    "activation, which has an object of type Tanh": describe_case(
+        lambda: nn.Sequential(Head(add_members, inner=nn.Identity()))
     ),
     "no unseeded generator": describe_case(lambda: Head(lambda _, x: x * np.random.default_rng().random())),
     r"LBFGS, whose step\(\) requires 'closure'": describe_case(optimizer=optim.LBFGS),

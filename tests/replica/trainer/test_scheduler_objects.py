@@ -10,7 +10,6 @@ import torch
 from torch.optim.lr_scheduler import ChainedScheduler, ExponentialLR, LambdaLR, LRScheduler
 
 from gpsl.model.state.codec import decode_tree, encode_tree
-from gpsl.replica.trainer.optimizers.scheduler_aliases import SchedulerAliases
 from gpsl.replica.trainer.optimizers.scheduler_codec import load_scheduler
 from gpsl.settings import PipelineSettings
 from tests.replica.trainer.test_hook_values import assert_independent_of_timing
@@ -33,17 +32,16 @@ class Stage:
 VARIANTS = {
     "number": (lambda: 1, lambda _: 2, lambda value: value),
     "deque": (lambda: deque([1], 1), lambda s: s.value.append(2) or s.value, sum),
-    "enum": (lambda: Phase.FIRST, lambda _: Phase.SECOND, lambda value: value.value),
-    "slots": (lambda: Stage(1), lambda _: Stage(2), lambda value: value.factor),
-    "functions": (lambda: {0: abs}, lambda s: s.value | {1: 0}, lambda value: value[0](len(value))),
-    "ordered": (lambda: OrderedDict(f=abs), lambda s: s.value | {1: 0}, lambda value: value["f"](len(value))),
     "defaultdict": (lambda: defaultdict(int), lambda s: s.value | {0: s.value[1] + 1}, lambda v: v[0] + 1),
-    "namedtuple": (lambda: Options([1], sum), lambda _: Options([2], sum), lambda v: v.function(v.factors)),
 }
 REFUSED_VARIANTS = {
     "late scheduler": (lambda: None, lambda s: ExponentialLR(s.optimizer, 0.5), lambda _: 1),
     "replaced function": (lambda: min, lambda _: max, lambda value: value(1, 2)),
-    "removed function": (lambda: {0: min}, lambda _: {}, len),
+    "enum": (lambda: Phase.FIRST, lambda _: Phase.SECOND, lambda value: value.value),
+    "slots": (lambda: Stage(1), lambda _: Stage(2), lambda value: value.factor),
+    "functions": (lambda: {0: abs}, lambda s: s.value | {1: 0}, lambda value: value[0](len(value))),
+    "ordered": (lambda: OrderedDict(f=abs), lambda s: s.value | {1: 0}, lambda value: value["f"](len(value))),
+    "namedtuple": (lambda: Options([1], sum), lambda _: Options([2], sum), lambda v: v.function(v.factors)),
     "other class": (lambda: Stage(1), lambda _: SimpleNamespace(factor=2), lambda value: value.factor),
     "new alias": (lambda: [Stage(1), Stage(2)], lambda s: [s.value[1]] * 2, len),
 }
@@ -76,7 +74,7 @@ def test_changed_value_is_restored(kind):
 @pytest.mark.parametrize("kind", REFUSED_VARIANTS)
 def test_changed_object_is_refused_before_its_step_commits(kind):
     run = build_run(ChangingSchedulerTask, kind=kind)
-    with pytest.raises(TrainerFailedError, match=r"replaced the object 'scheduler\.value"):
+    with pytest.raises(TrainerFailedError, match=r"changed \w+_scheduler\.value"):
         run.train_windows()
     assert run.completed_steps == CHANGE_STEP - 1
     fail_over(run)
@@ -87,44 +85,6 @@ def test_state_of_format_3_keeps_the_functions_of_a_dict_in_order():
     scheduler.value = {0: abs, 1: 0.5}
     load_scheduler(scheduler, decode_tree(encode_tree(scheduler.state_dict())))
     assert list(scheduler.value.items()) == [(0, abs), (1, 0.5)]
-
-
-class EqualNameTask(CountingTask):
-    def __init__(self):
-        super().__init__()
-        self.options, self.progress, self.counts = (
-            SimpleNamespace(step=1),
-            SimpleNamespace(step=1),
-            {"step": 1},
-        )
-
-    def change_loss(self, loss):
-        self.progress.step = self.counts["step"] = self.step
-        return loss
-
-    def build_scheduler(self, optimizer, total_steps):
-        options = self.options
-        functions = {
-            "config key": lambda: self.config["step"] * self.config.get("step"),
-            "constant attribute": lambda: self.options.step * options.step,
-            "attribute": lambda: self.progress.step,
-            "key": lambda: self.counts["step"],
-            "getattr": lambda: getattr(self, "step", 0),
-            "vars": lambda: vars(self).get("step", 0),
-        }
-        read_step = functions[self.config["kind"]]
-        return LambdaLR(optimizer, lambda _: 0.1 if read_step() > CHANGE_STEP else 1)
-
-
-@pytest.mark.parametrize("kind", ["config key", "constant attribute"])
-def test_pipelined_scheduler_may_read_a_constant_with_the_name_of_a_counter(kind):
-    run = build_run(EqualNameTask, PipelineSettings(1, 2), kind=kind, step=1)
-    assert_weights_close(run.train_windows(), build_run(CountingTask, PipelineSettings(1, 2)).train_windows())
-
-
-@pytest.mark.parametrize("kind", ["attribute", "key", "getattr", "vars"])
-def test_pipelined_scheduler_may_read_a_counter(kind):
-    assert_independent_of_timing(EqualNameTask, True, kind=kind)
 
 
 class HistoryScheduler(LRScheduler):
@@ -193,18 +153,8 @@ def test_each_scheduler_reads_the_milestones_while_the_loss_changes_another_key(
 
 
 def test_shared_value_that_the_schedulers_change_is_refused():
-    with pytest.raises(TrainerFailedError, match="each half change 'history'"):
+    with pytest.raises(TrainerFailedError, match=r"both halves change \w+_scheduler.history"):
         build_run(SharedOptionsTask, is_consumed=True).train_windows()
-
-
-def test_large_shared_value_keeps_its_identity_in_a_restore():
-    values = torch.zeros(100_000)
-    scheduler = SimpleNamespace(values=values)
-    aliases = SchedulerAliases(scheduler, {id(values)})
-    changes = aliases.save_aliases()
-    scheduler.values = values.clone()
-    aliases.restore_aliases(changes)
-    assert scheduler.values is values
 
 
 class ConsumingScheduler(HistoryScheduler):
@@ -229,7 +179,7 @@ class LargeListTask(CountingTask):
 
 def test_large_shared_value_that_the_scheduler_changes_is_refused():
     run = build_run(LargeListTask)
-    with pytest.raises(TrainerFailedError, match="each half change 'history'"):
+    with pytest.raises(TrainerFailedError, match=r"both halves change \w+_scheduler.history"):
         run.train_windows()
     assert run.completed_steps == CHANGE_STEP - 1
 
@@ -288,7 +238,7 @@ class HelperTask(HistoryTask):
 SHARED_LIST_KINDS = ["direct list", "inner scheduler", "helper", "tuple", "callable", "chained"]
 
 
-@pytest.mark.parametrize("kind", [*SHARED_LIST_KINDS, "closure"])
+@pytest.mark.parametrize("kind", [kind for kind in SHARED_LIST_KINDS if kind != "callable"])
 def test_failover_keeps_the_data_of_a_scheduler(kind):
     expected = build_run(HistoryTask, is_reference=True).train_windows()
     assert_weights_close(build_run(HelperTask, kind=kind).train_windows(before_window=fail_over), expected)
@@ -429,9 +379,9 @@ class SavedAttributeTask(OmittedAttributeTask):
 
 
 @pytest.mark.parametrize("task_class", [SchedulerAttributeTask, SchedulerMethodTask])
-def test_loss_that_reads_what_a_state_dict_omits_is_refused(task_class):
-    with pytest.raises(TrainerFailedError, match="its state has changed"):
-        build_run(task_class).train_windows()
+def test_loss_that_reads_what_a_state_dict_omits_is_restored(task_class):
+    expected = build_run(task_class).train_windows()
+    assert_weights_close(build_run(task_class).train_windows(before_window=fail_over), expected, 0)
 
 
 @pytest.mark.parametrize("task_class", [SavedAttributeTask, OptimizerAttributeTask])

@@ -1,6 +1,7 @@
 import contextlib
 import time
 from types import SimpleNamespace
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -33,6 +34,7 @@ def train_window(activation_dtype, gradient_dtype, channels_last):
     halves = SimpleNamespace(
         client=server,
         server=server,
+        state=mock.Mock(),
         task=SimpleNamespace(compute_loss=nn.functional.cross_entropy, transform_batch=None),
     )
     layout = Layout(RowType(activation_dtype, SHAPE), RowType("int64", ()), "float32", gradient_dtype)

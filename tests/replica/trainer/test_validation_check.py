@@ -9,10 +9,9 @@ from torch import nn
 from gpsl.model.determinism import require_deterministic_kernels
 from gpsl.model.tensors import encode_tensor
 from gpsl.replica.messages import trainer_messages as messages
-from tests.model.test_python_state import FIRST_STEP, LateStateTask, start_run
 from tests.replica.trainer.test_restore import Autocast
+from tests.replica.trainer.test_state_rule import FIRST_STEP, LateStateTask, start_run
 from tests.replica.trainer.test_trainer import DIGEST, SplitRun, TrainerFailedError, build_batches
-from tests.training.reference import assert_weights_close
 from tests.training.tasks import CLASSES, CUT, VARIANTS, ConfigurableTask, Variant
 
 OUTPUT_BUILDERS = {
@@ -145,13 +144,7 @@ def test_wrong_key_of_a_metric_is_logged_before_the_first_step(caplog):
     assert "KeyError: 'logit'" in caplog.text
 
 
-def test_validation_leaves_the_global_variables_of_training_unchanged():
-    expected = start_run(LateStateTask, case="global_list").train_windows()
-    actual = start_run(LateStateTask, case="global_list").train_windows(before_window=evaluate_first_batch)
-    assert_weights_close(actual, expected, 0)
-
-
-@pytest.mark.parametrize("case", ["slots", "global_number"])
+@pytest.mark.parametrize("case", ["list", "teacher", "large_array"])
 def test_validation_depends_only_on_the_committed_state(case):
     run = start_run(LateStateTask, case=case)
     run.train_window(run.batches[:FIRST_STEP])

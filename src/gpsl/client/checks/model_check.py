@@ -1,12 +1,8 @@
 """Checks on a client's own samples that the client half computes what it would in the unsplit model."""
 
 import contextlib
-import dis
 import functools
-import gc
-import inspect
-from collections.abc import Callable, Container, Iterable, Iterator
-from types import CodeType
+from collections.abc import Callable, Iterable, Iterator
 from typing import Any
 
 import torch
@@ -16,11 +12,7 @@ from torch.utils._pytree import tree_leaves, tree_map_only
 from gpsl.client.passes.client_model import build_mutation_error
 from gpsl.client.passes.row_selection import is_string_batch
 from gpsl.errors import TaskError
-from gpsl.model.checks.access_paths import list_instructions
 from gpsl.model.gradients import compute_gradient
-from gpsl.model.object_kinds import is_helper_class, is_installed_module, is_searched_module
-from gpsl.model.private_generators import iterate_code_names
-from gpsl.model.task import Task
 from gpsl.model.tensors import encode_tensor
 
 MAX_RELATIVE_DIFFERENCE = 1e-3
@@ -143,112 +135,6 @@ def check_gradient_hooks(model: torch.nn.Module) -> None:
                     "sees only one client's share of the gradient; set training.max_gradient_norm, or change "
                     "the gradient in the optimizer's register_step_pre_hook"
                 )
-
-
-def check_auxiliary_losses(model: torch.nn.Module, task: Task, run_pass: RunPass, inputs: Any) -> None:
-    """Refuse a pass that keeps a differentiable scalar, or a differentiable tensor that the loss reads."""
-    earlier_tensors = _find_differentiable_tensors()
-    with torch.enable_grad():
-        run_pass(inputs)
-    if description := _describe_named_loss(model, task, earlier_tensors) or _describe_new_scalar(
-        earlier_tensors
-    ):
-        raise TaskError(
-            f"the client model stores a differentiable {description}, but only the activations reach "
-            "compute_loss; return an auxiliary loss for each sample as part of them, or detach the value"
-        )
-
-
-def _describe_named_loss(model: torch.nn.Module, task: Task, earlier_ids: Container[int]) -> str | None:
-    for module in model.modules():
-        for name, value in vars(module).items():
-            if any(_is_differentiable(leaf) and leaf.ndim == 0 for leaf in tree_leaves(value)):
-                return f"scalar in {type(module).__name__}.{name}"
-    for name, value in _iterate_loss_variables(task):
-        if any(_is_differentiable(x) and id(x) not in earlier_ids for x in tree_leaves(value)):
-            return f"tensor in {name!r}"
-    return None
-
-
-def _iterate_loss_variables(task: Task) -> Iterator[tuple[str, object]]:
-    """Yield the variables and attributes that `compute_loss` names, directly or in functions it names."""
-    calls: list[tuple[Any, object]] = [(inspect.unwrap(task.compute_loss), task)]
-    visited: set[tuple[object, int]] = set()
-    owners: dict[int, object] = {id(task): task}
-    """The objects that the code has named, which it may also pass to a function."""
-    for function, instance in calls:  # The lists grow during the iteration.
-        names = list(iterate_code_names(function.__code__)) if hasattr(function, "__code__") else []
-        scopes = [(None, getattr(function, "__globals__", {}))]
-        own_owners = dict(owners) if instance is None or instance is task else {id(instance): instance}
-        scopes += (scope for owner in own_owners.values() for scope in _list_scopes(owner))
-        for owner, scope in scopes:
-            for name in filter(scope.__contains__, names and [*names, "__call__"]):
-                yield name, (value := _select_read_entries(function.__code__, name, scope[name]))
-                helper = value.fget if type(value) is property else value
-                helper = helper.__func__ if isinstance(helper, staticmethod | classmethod) else helper
-                if inspect.isfunction(helper) and (helper, id(owner)) not in visited:
-                    visited.add((helper, id(owner)))
-                    calls.append((inspect.unwrap(helper), owner))
-                for item in _list_helper_objects(value, names):
-                    if id(item) not in own_owners:
-                        owners[id(item)] = own_owners[id(item)] = item
-                        scopes += _list_scopes(item)
-
-
-def _list_scopes(owner: Any) -> list[tuple[Any, Any]]:
-    classes = (cls for cls in type(owner).__mro__ if is_searched_module(cls.__module__))
-    return [(owner, scope) for scope in (getattr(owner, "__dict__", {}), *map(vars, classes))]
-
-
-def _list_helper_objects(value: Any, names: Container[str]) -> list[object]:
-    """Return the objects in `value` whose attributes code with `names` can read."""
-    if inspect.ismodule(value) or inspect.isclass(value):
-        module_name = value.__name__ if inspect.ismodule(value) else value.__module__
-        return [value] if is_searched_module(module_name) and not is_installed_module(module_name) else []
-    if isinstance(value, torch.nn.Module) and ("modules" in names or "named_modules" in names):
-        return list(value.modules())
-    return [leaf for leaf in tree_leaves(value) if is_helper_class(type(leaf))]  # type: ignore[arg-type]
-
-
-def _select_read_entries(code: CodeType, name: str, value: object) -> object:
-    """Narrow a container that `code` reads only by constant keys, which may be server-side layers' names."""
-    instructions, keys = list(list_instructions(code)), []
-    for load, key, operation in zip(instructions, instructions[1:], [*instructions[2:], None], strict=False):
-        if load.opcode in dis.hasname and load.argval == name:
-            is_subscript = operation and (operation.opname == "BINARY_SUBSCR" or operation.argrepr == "[]")
-            if key.opname != "LOAD_CONST" or not is_subscript:
-                return value
-            keys.append(key.argval)
-    if isinstance(value, dict) and keys:
-        return list(map(value.get, keys))
-    has_indices = keys and all(type(key) is int for key in keys)
-    # A list to which the hooks append tensors has other indices in each half.
-    if isinstance(value, list | tuple) and has_indices and not any(map(torch.is_tensor, tree_leaves(value))):
-        return [value[key] for key in keys if -len(value) <= key < len(value)]
-    return value
-
-
-def _describe_new_scalar(earlier_ids: Container[int]) -> str | None:
-    """Describe a new scalar tensor that a Python object references.
-
-    The graph of a cached tensor may hold a scalar too, which does not count.
-    """
-    gc.collect(1)
-    tensors = _find_differentiable_tensors()
-    for key in tensors:
-        is_new_scalar = key not in earlier_ids and tensors[key].ndim == 0
-        for owner in gc.get_referrers(tensors[key]) if is_new_scalar else ():
-            if owner is not tensors:
-                return f"scalar in an object of type {type(owner).__name__}"
-    return None
-
-
-def _find_differentiable_tensors() -> dict[int, torch.Tensor]:
-    return {id(value): value for value in filter(_is_differentiable, gc.get_objects())}
-
-
-def _is_differentiable(value: object) -> bool:
-    return type(value) is torch.Tensor and value.grad_fn is not None
 
 
 def share_first_sample(inputs: Any, other_inputs: Any) -> bool:

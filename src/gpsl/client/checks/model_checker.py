@@ -12,7 +12,6 @@ from gpsl.client.checks.extreme_draws import ExtremeDraws
 from gpsl.client.checks.model_check import (
     RunPass,
     build_mixing_error,
-    check_auxiliary_losses,
     check_gradient_hooks,
     check_repeatability,
     check_sample_independence,
@@ -24,7 +23,7 @@ from gpsl.client.checks.model_check import (
 )
 from gpsl.client.checks.partition_check import check_partitions
 from gpsl.client.checks.probe_model import ProbeModel
-from gpsl.client.checks.state_check import check_first_pass, check_repeated_changes, has_random_cache
+from gpsl.client.checks.state_check import check_statelessness
 from gpsl.client.passes.client_model import ClientModel
 from gpsl.client.passes.graph_retention import is_graph_reusable, measure_graph_bytes
 from gpsl.client.passes.pass_cache import ChunkKey, count_input_bytes
@@ -48,8 +47,6 @@ class ModelChecker:
         self._pair: Any = None
         """Two collated samples, for the checks on committed weights."""
         self._weights_checksum = b""
-        self.warm_up_inputs: Any = None
-        """See `ClientModel`."""
 
     @property
     def duplicates_single_row(self) -> bool:
@@ -65,9 +62,9 @@ class ModelChecker:
         pairs = [pair for pair in (other_inputs, *further_pairs) if has_row_count(pair, 2)]
         self._pair = pair = next(filter(_has_different_samples, pairs), pairs[0] if pairs else None)
         with self._probe.undo_passes():
-            self._check_repeatability(inputs)
-            run_pass = functools.partial(self._model.run_pass, self._weights)
-            check_auxiliary_losses(self._module, self._model.task, run_pass, inputs)
+            if not self._is_pure:
+                check_statelessness(self._probe, (self._weights, self._weights), (other_inputs, inputs))
+            check_repeatability(self._module, self._run_probe, inputs)
             with self._perturb_weights(other_inputs) as weights:
                 self._check_random_states(inputs, other_inputs)
                 for further_pair in pairs:
@@ -75,12 +72,13 @@ class ModelChecker:
                 check_gradient_hooks(self._module)
                 run_pass = functools.partial(self._model.run_pass, weights)
                 check_backward_independence(run_pass, self._model.parameters, inputs, other_inputs)
-            check_repeated_changes(self._probe, weights, inputs)
-            if not self._is_pure and has_random_cache(self._probe, weights, inputs):
-                self.warm_up_inputs = inputs
-            if pair is not None:
+            if not self._is_pure:
                 later_weights = self._probe.perturb_weights(weights, PERTURBATION_SCALE, 1, True)
-                check_first_pass(self._probe, weights, later_weights, pair)
+                batches = (
+                    (other_inputs, inputs) if pair is None else (select_rows(pair, 2, [x, x]) for x in (0, 1))
+                )
+                check_statelessness(self._probe, (weights, later_weights), tuple(batches))
+            if pair is not None:
                 check_partitions(self._probe, weights, pair, may_duplicate=True)
 
     def check_committed_weights(self, weights: memoryview) -> None:
@@ -89,6 +87,7 @@ class ModelChecker:
             return
         if (checksum := compute_checksum([weights])) != self._weights_checksum:
             with self._probe.undo_passes():
+                check_statelessness(self._probe, (weights, weights), (self._pair, self._pair))
                 check_partitions(self._probe, weights, self._pair, may_duplicate=False)
             self._weights_checksum = checksum
 
@@ -104,17 +103,6 @@ class ModelChecker:
             if input_bytes and is_graph_reusable(self._module, run_pass, run_other_pass):
                 return measure_graph_bytes(self._module, run_pass) / input_bytes
         return 0.0
-
-    def _check_repeatability(self, inputs: Any) -> None:
-        """The first pass may differ if it draws a constant. Training then begins with a warm-up pass."""
-        try:
-            return check_repeatability(self._module, self._run_probe, inputs)
-        except TaskError:
-            if self._is_pure or not has_random_cache(self._probe, self._weights, inputs):
-                raise
-        self._probe.repeats_first_pass, self.warm_up_inputs = True, inputs
-        self._probe.reset_state()
-        check_repeatability(self._module, self._run_probe, inputs)
 
     @contextlib.contextmanager
     def _perturb_weights(self, inputs: Any) -> Iterator[memoryview]:

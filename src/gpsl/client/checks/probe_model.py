@@ -2,7 +2,7 @@
 
 import contextlib
 import math
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterator
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -15,7 +15,7 @@ from gpsl.client.passes.client_model import ClientModel
 from gpsl.client.passes.pure_layers import has_only_pure_layers
 from gpsl.model.gradients import compute_gradient
 from gpsl.model.randomness import sample_generators
-from gpsl.model.state.mutable_state import MutableState
+from gpsl.model.state.watched_objects import WatchedObjects
 
 MIN_VECTOR_MAGNITUDE = 0.3
 """The magnitude that a bias or a gate is taken to reach in training."""
@@ -43,10 +43,8 @@ class _EmbeddingLookups(TorchFunctionMode):
 class ProbeModel:
     def __init__(self, model: ClientModel) -> None:
         self.model = model
-        self._built_state: MutableState | None = None
+        self._built_state: WatchedObjects | None = None
         self._lookups = _EmbeddingLookups()
-        self.repeats_first_pass = False
-        """Set if a constant that the first pass draws shifts the other random numbers of that pass."""
 
     def record_lookups(self, inputs: Any) -> None:
         """Find the tables that the model passes to `functional.embedding`, for `perturb_weights`."""
@@ -55,32 +53,30 @@ class ProbeModel:
                 self.model.run_pass(self.model.initial_weights, inputs)
             self.reset_state()
 
-    def record_state(self, ignored: Iterable[object] = ()) -> MutableState:
-        """Return the Python state that a pass can change, apart from the weights that each pass loads."""
-        state, module = MutableState(type(self.model.task)), self.model.module
-        if not has_only_pure_layers(module):
-            stored = [x for x in module.state_dict(keep_vars=True).values() if type(x) is torch.Tensor]
-            state.add_roots({type(module).__name__: module}, [*stored, *ignored])
-        return state
+    @property
+    def built_objects(self) -> WatchedObjects:
+        """Within `undo_passes`, what the module held before the block."""
+        assert self._built_state
+        return self._built_state
 
     @contextlib.contextmanager
     def undo_passes(self) -> Iterator[None]:
         """Leave no cache of the block's passes, also in a global variable or a module of all instances."""
-        self._built_state = state = self.record_state()
+        self._built_state = state = self.model.record_objects()
         try:
             self.reset_state()
             yield
         finally:
             self._built_state = None
             state.undo_changes()
+            state.clear_changed_caches()
+            state.reset_transient_attributes()
             self.model.codec.load_weights(self.model.initial_weights)
 
     def reset_state(self) -> None:
         """Within `undo_passes`, make the module equal a new one."""
-        assert self._built_state
-        self._built_state.undo_changes()
-        self._built_state.replace_method_caches()
-        self.model.repeats_next_pass = self.repeats_first_pass
+        self.built_objects.undo_changes()
+        self.built_objects.clear_changed_caches()
 
     @contextlib.contextmanager
     def disable_training_mode(self) -> Iterator[None]:

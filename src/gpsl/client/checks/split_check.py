@@ -11,7 +11,6 @@ from typing import Any
 import torch
 from torch import nn
 
-from gpsl.client.checks.split_state_check import check_state_independence
 from gpsl.client.passes.row_selection import select_rows
 from gpsl.model.loading import build_client_model, describe_exception, load_task
 from gpsl.model.private_generators import PrivateGenerators
@@ -66,7 +65,6 @@ def _check_batch(settings: RunSettings, inputs: Any) -> None:
         if client.is_client and (part_inputs := _record_inputs(model, client, inputs)):
             server = split_model(other_parts[path].cut.model, client.cut.name)[1]
             assert isinstance(server, ModelPart)
-            check_state_independence(task, client, part_inputs[0])
             _compare_training(client, server, part_inputs[0])
             if client is model and type(task).export_state_dict is Task.export_state_dict:
                 _check_exportable_state(client.cut.model)

@@ -12,6 +12,7 @@ from gpsl.model.loading import build_client_model, get_trainable_parameters
 from gpsl.model.precision import run_client_model
 from gpsl.model.private_generators import PrivateGenerators
 from gpsl.model.randomness import seed_generators
+from gpsl.model.state.watched_objects import WatchedObjects, list_model_tensors
 from gpsl.model.task import Task
 from gpsl.model.tensors import WeightsCodec
 
@@ -26,28 +27,22 @@ class ClientModel:
         self.generators = PrivateGenerators(self.module)
         self.duplicates_single_row = False
         """Set for a model that needs two rows, as one that calls `squeeze()` does."""
-        self.warm_up_inputs: Any = None
-        """Set for a model that draws a constant in its first pass, which must have one key on all clients."""
-        self._warm_clients: set[int] = set()
-        """Each simulated client may have its own cache."""
-        self.repeats_next_pass = False
-        """Set by a check, so that a pass on the same inputs draws the model's constants first."""
+        self._transient_objects = self.record_objects() if task.transient_attributes else None
+
+    def record_objects(self) -> WatchedObjects:
+        """Record all that the module holds, apart from the weights that each pass loads."""
+        return WatchedObjects(self.task, {"client": self.module}, list_model_tensors(self.module))
 
     def run_pass(self, weights: memoryview, inputs: Any, key: ChunkKey | None = (0, 0, 0)) -> torch.Tensor:
         """If `key` is None, the random generators are not seeded."""
         self.codec.load_weights(weights)
-        if self.warm_up_inputs is not None and key and key[1] not in self._warm_clients:
-            self._run_warm_up_pass()
-            self._warm_clients.add(key[1])
         return self.run_loaded_pass(inputs, key)
 
     def run_loaded_pass(self, inputs: Any, key: ChunkKey | None) -> torch.Tensor:
-        if self.repeats_next_pass:
-            self.repeats_next_pass = False
-            with torch.no_grad():
-                self.run_loaded_pass(inputs, (0, 0, 0))
         if self.duplicates_single_row and has_row_count(inputs, 1):
             return self.run_loaded_pass(select_rows(inputs, 1, [0, 0]), key)[:1]
+        if self._transient_objects:
+            self._transient_objects.reset_transient_attributes()
         if key:
             self.seed_pass(key)
         outputs: torch.Tensor = run_client_model(
@@ -58,8 +53,6 @@ class ClientModel:
     def run_evaluation_pass(self, weights: memoryview, inputs: Any) -> torch.Tensor:
         """`eval()` follows the loading of the weights, because it may merge adapters or fill a cache."""
         self.codec.load_weights(weights)
-        if self.warm_up_inputs is not None:
-            self._run_warm_up_pass()
         self.module.eval()
         try:
             with torch.no_grad():
@@ -75,10 +68,6 @@ class ClientModel:
     def check_weights(self, weights: memoryview) -> None:
         if name := self.codec.find_changed_tensor(weights):
             raise build_mutation_error(name)
-
-    def _run_warm_up_pass(self) -> None:
-        with torch.no_grad():
-            self.run_loaded_pass(self.warm_up_inputs, (0, 0, 0))
 
     def _copy_to_device(self, inputs: Any) -> Any:
         """Copy even on the CPU: an in-place first layer must not change the inputs of the backward pass."""

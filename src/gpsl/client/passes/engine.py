@@ -105,7 +105,6 @@ class ClientEngine:
         torch.set_num_threads(self.training.client_threads)
         order_cpu_kernels(self.training.client_threads, device)
         self.task = load_task(settings)
-        self.server_values = ServerValueGuard(self.task)
         self.task_generators = PrivateGenerators(self.task)
         self.unseeded_generator_paths: list[str] = []
         if self.has_independent_seeds:
@@ -135,6 +134,7 @@ class ClientEngine:
         self._half = half = ClientModel(self.task, device)
         self._model, self._parameters, self._codec = half.module, half.parameters, half.codec
         self._initial_weights = half.initial_weights
+        self.server_values = ServerValueGuard(self.task, self._model)
         self._builder_directory = RestoringDirectory()
         self.unseeded_generator_paths += self.task_generators.add_new_generators(self.task)
         self.is_model_checked = False
@@ -143,8 +143,7 @@ class ClientEngine:
         self._checker, self._checker_changes = self._build_checker()
 
     def share_task(self, shared_task: SharedTask) -> None:
-        """Give each client its own values of `task`. They share the model and what the server side reads."""
-        self.server_values.fill_shared_caches()
+        """Give each client its own values of `task`. They share the model."""
         models = [self._model, *(part.cut.model for part in list_model_parts(self._model).values())]
         modules = [module for model in models for module in model.modules()]
         shared_task.add_task(self.task, [self.loaded_clients], modules, lambda: self.server_values.call_count)
@@ -202,7 +201,6 @@ class ClientEngine:
             with self._builder_directory, undo_global_changes(self.task, self._model):
                 check_split_model(self.settings, other_inputs)
         self._half.duplicates_single_row = self._checker.duplicates_single_row
-        self._half.warm_up_inputs = self._checker.warm_up_inputs
         with apply_changes(self._checker_changes):
             self._graph_bytes_per_input_byte = self._checker.measure_graph_ratio(inputs, other_inputs)
         self.is_model_checked = True

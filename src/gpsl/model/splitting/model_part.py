@@ -14,7 +14,6 @@ from typing import Any
 import torch
 from torch import nn
 
-from gpsl.model.checks.read_values import ReadValues
 from gpsl.model.splitting.placeholders import Condition, CutError, Placeholder, SymbolicPass, flatten_values
 
 REFERENCE_PASS_COUNT = 2
@@ -32,7 +31,17 @@ class Cut:
     """The paths of the tensors of the `state_dict` that are used before the cut, outside those modules."""
     true_conditions: dict[bool, frozenset[Condition]]
     """By training mode, the assumptions with which a placeholder reaches the cut."""
-    watched_values: list[ReadValues] = field(default_factory=list)
+    client_modes: dict[str, tuple[nn.Module, bool]] = field(default_factory=dict)
+    """By path, each client-side module with its built training mode. Only the trainer records them."""
+
+    def watch_client_code(self) -> None:
+        """Make the server half refuse a step in which the code before the cut would behave differently."""
+        self.client_modes.update({path: (x, x.training) for path, x in self.list_client_modules().items()})
+
+    def list_mode_changes(self) -> dict[str, Any]:
+        """`forward` itself may call `eval()` on a client-side layer, which the clients then do too."""
+        modes = self.client_modes.items()
+        return {f"{path}.training": str(x.training) for path, (x, mode) in modes if x.training != mode}
 
     def list_ancestors(self) -> dict[str, nn.Module]:
         return list_ancestors(self.model, self.name)
@@ -45,11 +54,6 @@ class Cut:
             path: module
             for root in (*self.client_modules, self.name)
             for path, module in self.model.get_submodule(root).named_modules(prefix=root)
-        }
-
-    def list_client_changes(self) -> dict[str, Any]:
-        return {
-            path: value for values in self.watched_values for path, value in values.list_changes().items()
         }
 
 
@@ -77,16 +81,10 @@ class ModelPart(nn.Module):
                 return run_until_cut(self.cut, inputs)
             return _run_from_cut(self.cut, inputs, self._check_client_trace)
 
-    def watch_client_code(self, task: object, server_model: nn.Module) -> None:
-        """Make this server half refuse a step in which the code before the cut would behave differently."""
-        tensors = [operator.attrgetter(path)(self.cut.model) for path in self.cut.client_tensors]
-        modules = self.cut.list_client_modules()
-        self.cut.watched_values[:] = [ReadValues(task, modules, server_model, sent_tensors=tensors)]
-
     def _check_client_trace(self, context: str, checksum: int) -> None:
-        if not (self.cut.watched_values and self.training):
+        if not (self.cut.client_modes and self.training):
             return
-        trace = self.cut.list_client_changes() | {"an operation in forward": checksum}
+        trace = self.cut.list_mode_changes() | {"an operation in forward": checksum}
         if len(references := self.client_traces.setdefault(context, [])) < REFERENCE_PASS_COUNT:
             references.append(trace)
         elif trace not in references:

@@ -4,6 +4,7 @@ An operation on a placeholder returns a placeholder. Where Python needs a real v
 the pass makes an assumption. Every tensor is assumed to have the activations' device and first dimension.
 """
 
+import enum
 import functools
 import inspect
 import zlib
@@ -13,11 +14,11 @@ from contextvars import ContextVar
 from types import CodeType, FrameType
 from typing import Any
 
+import numpy as np
 import torch
 from torch.overrides import TorchFunctionMode
 
 from gpsl.errors import TaskError
-from gpsl.model.checks.read_values import describe_value
 
 MAX_CONDITION_COUNT = 10_000
 """Ends a loop whose exit condition is assumed to be false."""
@@ -29,7 +30,7 @@ _OPERATOR_NAMES = "add sub mul matmul truediv floordiv mod pow and or xor lshift
 _OTHER_OPERATOR_NAMES = (
     "eq ne lt le gt ge neg pos abs invert round floor ceil trunc call array_ufunc".split()  # noqa: SIM905
 )
-_METADATA_NAMES = frozenset(
+METADATA_NAMES = frozenset(
     """
     __len__ device dim dtype element_size is_complex is_contiguous is_cpu is_cuda is_floating_point is_meta
     is_nested is_quantized is_sparse layout ndim ndimension nelement numel requires_grad requires_grad_ shape
@@ -73,7 +74,7 @@ class Placeholder:
 
     @classmethod
     def __torch_function__(cls, function: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
-        if _active_pass.get() is None and get_function_name(function) in _METADATA_NAMES:
+        if _active_pass.get() is None and get_function_name(function) in METADATA_NAMES:
             with torch._C.DisableTorchFunctionSubclass():  # The pass has left it in an attribute.
                 return function(*args, **(kwargs or {}))
         return _get_active_pass().run_function(function, args, kwargs or {})
@@ -180,7 +181,7 @@ class SymbolicPass(TorchFunctionMode):
 
     def run_function(self, function: Callable[..., Any], args: Any, kwargs: dict[str, Any]) -> Any:
         name, operands = get_function_name(function), list(flatten_values((args, kwargs)))
-        is_metadata = name in _METADATA_NAMES
+        is_metadata = name in METADATA_NAMES
         reads_written_tensor = not (is_metadata or self._written_tensors.keys().isdisjoint(map(id, operands)))
         if not (
             any(isinstance(operand, Placeholder) for operand in operands)
@@ -222,7 +223,7 @@ class SymbolicPass(TorchFunctionMode):
                     self._written_tensors[id(base)] = base
                 if id(base) in self._written_tensors or id(base) in self._unknown_ids:
                     continue
-            values.append(operand.checksum if isinstance(operand, Placeholder) else describe_value(operand))
+            values.append(operand.checksum if isinstance(operand, Placeholder) else _describe_value(operand))
         checksum = zlib.crc32(repr(values).encode())
         if is_write:
             self._write_checksum = checksum
@@ -262,6 +263,19 @@ def flatten_values(value: Any) -> Iterator[Any]:
             yield from flatten_values(item)
     else:
         yield value
+
+
+def _describe_value(value: Any) -> str:
+    """Return a text that changes with a scalar or a constant tensor, but not with a processor's rounding."""
+    if isinstance(value, bool | int | float | str | np.generic | enum.Enum | torch.dtype | None):
+        return repr(value)
+    if type(value) is not torch.Tensor:
+        return ""
+    with torch._C.DisableTorchFunction():  # `item` also prevents a replay, which would skip this code.
+        if value.layout is not torch.strided or value.is_meta or value.is_quantized or value.is_complex():
+            return ""
+        values = value.detach().float()
+        return " ".join(f"{part.sum().item():.4g}" for part in (values.clamp(min=0), values.clamp(max=0)))
 
 
 def get_function_name(function: Any) -> str:

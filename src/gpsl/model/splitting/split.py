@@ -17,6 +17,10 @@ def split_model(model: nn.Module, name: str) -> tuple[nn.Module, nn.Module]:
 
     The halves share their layers with `model`, and together have exactly its `state_dict` keys.
     """
+    if isinstance(original := model._modules.get("_orig_mod"), nn.Module):  # `torch.compile` has no effect.
+        model, name = original, name.removeprefix("_orig_mod.")
+    for module in model.modules():
+        vars(module).pop("_compiled_call_impl", None)
     if not name or name not in dict(model.named_modules(remove_duplicate=False)):
         children = ", ".join(child for child, _ in model.named_children())
         raise CutError(f"the model has no module {name!r}; its top-level modules are {children}")

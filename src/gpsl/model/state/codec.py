@@ -10,7 +10,7 @@ keep a tensor's memory format, a sparse tensor's entries and a NumPy scalar's ty
 of the Task's own state. Format 3 lacks the names of the optimizers' parameters and of the frozen ones.
 Format 4 has the views within each attribute store instead of one alias table. Format 5 lacks the digests of
 the Task's data files, the names of saved addresses, and the checksums of cached results. Format 6 has no
-parts.
+parts, and spreads the Task's attributes over the trees: see `former_attributes.py`.
 """
 
 import struct

@@ -6,8 +6,6 @@ from typing import Any
 import torch
 
 from gpsl.model.splitting.model_part import ModelPart
-from gpsl.model.state.attributes import load_attributes
-from gpsl.model.state.namespaces import list_model_namespaces
 from gpsl.model.state.stored_aliases import remove_copies
 
 
@@ -22,18 +20,16 @@ def save_model_state(model: torch.nn.Module) -> dict[str, Any]:
     }
 
 
-def load_model_state(
-    model: torch.nn.Module, tree: dict[str, Any], task: object, device: torch.device
-) -> None:
+def load_model_state(model: torch.nn.Module, tree: dict[str, Any], device: torch.device) -> None:
     """Load a half's saved state. A buffer may have been created or resized since it was saved."""
-    load_attributes(list_model_namespaces(model, task), tree.get("attributes", {}), device)
     for key in sorted(tree["buffers"].keys() - _list_buffers(model).keys()):
         module_name, _, name = key.rpartition(".")
         model.get_submodule(module_name).register_buffer(name, None, persistent=False)
     saved_buffers = tree["model"] | tree["buffers"]
     for key, (module, name) in _list_buffers(model).items():
         if key not in saved_buffers:
-            if "attributes" in tree:  # Format 1 omitted some buffers. Otherwise a discarded step added it.
+            # Format 1 omitted some buffers. Otherwise a discarded step has added it.
+            if "attributes" in tree or "has_own_aliases" in tree:
                 delattr(module, name)
             continue
         current, saved = module._buffers[name], saved_buffers[key]

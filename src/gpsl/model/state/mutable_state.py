@@ -1,7 +1,7 @@
 """Finds and reverts the changes that code makes to the Python objects that some roots reach.
 
 The search follows containers, attributes, closures and the global variables of the user's modules. It keeps
-shallow copies, and the content of small tensors and arrays. It misses the state of an extension's object.
+shallow copies, and the content of small tensors and arrays. `WatchedObjects` adds digests of the rest.
 """
 
 import contextlib
@@ -12,13 +12,12 @@ import queue
 import sys
 import types
 from collections import OrderedDict, deque
-from collections.abc import Callable, Hashable, Iterable, Iterator
+from collections.abc import Callable, Hashable, Iterable, Iterator, MutableMapping
 from typing import Any, NamedTuple
 
 import numpy as np
 import torch
 
-from gpsl.model.checks.cached_calls import copy_cache
 from gpsl.model.object_kinds import (
     MAX_SEARCHED_ITEMS,
     is_process_local,
@@ -28,7 +27,8 @@ from gpsl.model.object_kinds import (
 )
 from gpsl.model.private_generators import iterate_code_names
 from gpsl.model.splitting.model_part import Cut
-from gpsl.model.state.namespaces import ObjectAttributes
+from gpsl.model.state.cached_calls import copy_cache
+from gpsl.model.state.digests import CACHE_TYPE
 from gpsl.model.task import Task
 from gpsl.model.task_modules import TASK_MODULES
 
@@ -42,9 +42,13 @@ MAX_SHARED_RESULTS = 4
 MISSING: Any = object()
 """The value of an absent key."""
 
-_CACHE_TYPE = type(functools.cache(int))
-_LEAF_TYPES = frozenset({str, bytes, int, float, bool, types.NoneType, torch.dtype, torch.device})
-_SEARCHED_TYPES = (Task, torch.nn.Module, torch.utils.data.Dataset, types.SimpleNamespace)
+LEAF_TYPES = frozenset({str, bytes, int, float, bool, types.NoneType, torch.dtype, torch.device})
+_SEARCHED_TYPES = (
+    *(Task, torch.nn.Module, torch.utils.data.Dataset, types.SimpleNamespace),
+    *(torch.optim.Optimizer, torch.optim.lr_scheduler.LRScheduler),
+)
+REGISTRY_NAMES = ("_modules", "_buffers", "_parameters")
+"""A module keeps some of its attributes in these."""
 
 
 class Holder:
@@ -76,10 +80,16 @@ class Change(NamedTuple):
 
 
 class MappingHolder(Holder):
-    def __init__(self, owner: Any, path: str, names: set[str] | None = None) -> None:
-        """`names` restricts a module's namespace to the variables that the searched code names."""
-        self.names = names
+    def __init__(self, owner: Any, path: str, names: set[str] | None = None, instance: object = None) -> None:
+        """`names` restricts a module's namespace to the variables that the searched code names.
+
+        `instance` is the object whose attributes `owner` has, if any.
+        """
+        self.names, self.instance = names, instance
         super().__init__(owner, path)
+
+    def read_value(self, key: Hashable) -> Any:
+        return self.owner.get(key, MISSING)
 
     def read_content(self) -> dict[Any, Any]:
         if self.names is not None:
@@ -103,7 +113,35 @@ class MappingHolder(Holder):
             base.__delitem__(self.owner, key)
 
 
+class _SlotValues(MutableMapping[str, Any]):
+    """The attributes of an object without a `__dict__`. `slot_names` maps each key to its slot."""
+
+    def __init__(self, owner: object, slot_names: dict[str, str]) -> None:
+        self._owner, self._slot_names = owner, slot_names
+
+    def __getitem__(self, key: str) -> Any:
+        try:
+            return object.__getattribute__(self._owner, self._slot_names[key])
+        except (AttributeError, ValueError):  # An empty cell raises the latter.
+            raise KeyError(key) from None
+
+    def __setitem__(self, key: str, value: Any) -> None:
+        object.__setattr__(self._owner, self._slot_names[key], value)
+
+    def __delitem__(self, key: str) -> None:
+        object.__delattr__(self._owner, self._slot_names[key])
+
+    def __iter__(self) -> Iterator[str]:
+        return filter(self.__contains__, self._slot_names)
+
+    def __len__(self) -> int:
+        return sum(1 for _ in self)
+
+
 class _ClassHolder(MappingHolder):
+    def read_value(self, key: Any) -> Any:
+        return vars(self.owner).get(key, MISSING)
+
     def read_content(self) -> dict[Any, Any]:
         return {name: value for name, value in vars(self.owner).items() if not name.startswith("__")}
 
@@ -127,7 +165,7 @@ class _SequenceHolder(Holder):
         (self.owner.update if isinstance(self.owner, set) else self.owner.extend)(value)
 
 
-class _ArrayHolder(Holder):
+class ArrayHolder(Holder):
     def read_content(self) -> Any:
         return self.owner.detach().clone() if torch.is_tensor(self.owner) else self.owner.copy()
 
@@ -150,6 +188,8 @@ class MutableState:
         self.holders: list[Holder] = []
         self._is_user_module: Callable[[object], bool] = lambda name: is_user_module(str(name), task_class)
         self._visited: dict[int, object] = {}
+        self._skipped_names: frozenset[str] = frozenset()
+        """The search does not enter the values of attributes and variables with these names."""
         self._caches: list[Any] = []
         self._large_arrays: list[tuple[str, Any]] = []
         self._named_globals: dict[int, MappingHolder] = {}
@@ -176,7 +216,7 @@ class MutableState:
         pending: deque[tuple[str, object]] = deque(roots.items())
         while pending:
             path, value = pending.popleft()
-            if type(value) not in _LEAF_TYPES and id(value) not in self._visited:
+            if type(value) not in LEAF_TYPES and id(value) not in self._visited:
                 self._visited[id(value)] = value
                 pending.extend(self._visit_value(path, value))
 
@@ -194,7 +234,7 @@ class MutableState:
 
     def sample_large_arrays(self) -> list[Holder]:
         """Record evenly spaced elements of each array whose content is too large for `holders`."""
-        return [_ArrayHolder(_build_sparse_view(array), path) for path, array in self._large_arrays]
+        return [ArrayHolder(_build_sparse_view(array), path) for path, array in self._large_arrays]
 
     def list_changes(self) -> list[Change]:
         return [change for holder in self.holders for change in holder.list_changes()]
@@ -211,7 +251,7 @@ class MutableState:
         """Give each method with `functools.cache` the cache that a new instance has. That is a change."""
         for holder in self.holders:
             for name, value in holder.content.items() if isinstance(holder, MappingHolder) else ():
-                if type(value) is _CACHE_TYPE and _is_method_cache(holder, value):
+                if type(value) is CACHE_TYPE and _is_method_cache(holder, value):
                     decorate = functools.lru_cache(**value.cache_parameters())
                     has_results = type(holder) is not _ClassHolder and value.cache_info().currsize
                     holder.write_value(
@@ -220,51 +260,87 @@ class MutableState:
 
     def _visit_value(self, path: str, value: Any) -> Iterator[tuple[str, object]]:
         kind: Any = type(value)  # `isinstance` would run a proxy's `__class__` property.
-        if issubclass(kind, dict):
-            yield from self._add_mapping(MappingHolder(value, path))
-        elif issubclass(kind, list | set | deque | tuple | frozenset):
-            if not issubclass(kind, tuple | frozenset):
-                self.holders.append(_SequenceHolder(value, path))
-            if len(value) <= MAX_SEARCHED_ITEMS:
-                yield from ((f"{path}[{index}]", item) for index, item in enumerate(value))
+        is_searched = _is_searched_instance(value, self._is_user_module(kind.__module__))
+        if issubclass(kind, dict | list | set | deque | tuple | frozenset):
+            yield from self._visit_container(path, value)
         elif issubclass(kind, torch.Tensor | np.ndarray):
-            if _is_small_array(value, self._max_array_bytes):
-                self.holders.append(_ArrayHolder(value, path))
-            elif _is_small_array(value, sys.maxsize):
-                self._large_arrays.append((path, value))
-            for name in ("_backward_hooks", "_post_accumulate_grad_hooks", "__dict__"):
-                yield path, getattr(value, name, None) or None
+            yield from self._visit_array(path, value)
         elif issubclass(kind, type):
             if self._is_user_module(value.__module__):
-                self.holders.append(_ClassHolder(value, value.__name__))
-                yield from ((_join_path(value.__name__, key), x) for key, x in vars(value).items())
-                yield path, value.__bases__
+                yield from self._visit_class(value)
         elif kind is types.ModuleType:
             if self._is_user_module(value.__name__):
                 self._visited |= {id(x): x for name, x in vars(value).items() if name.startswith("__")}
                 yield value.__name__, vars(value)
         elif kind is types.FunctionType:
-            yield from self._visit_function(value)
-        elif kind is types.CellType:
-            yield from self._add_mapping(MappingHolder(ObjectAttributes(value, ["cell_contents"]), path))
+            yield from self._visit_function(path, value)
         else:
-            self._caches += [value] if kind is _CACHE_TYPE else []
+            self._caches += [value] if kind is CACHE_TYPE else []
             yield from ((path, getattr(value, name, None)) for name in _WRAPPED_NAMES.get(kind, ()))
-        if _is_searched_instance(value, self._is_user_module(kind.__module__)):
-            if slot_names := list_slot_names(kind):
-                yield from self._add_mapping(MappingHolder(ObjectAttributes(value, slot_names), path))
-            if kind.__dictoffset__:
-                yield path, object.__getattribute__(value, "__dict__")
-            yield path, kind
+            if not is_searched:
+                self._visit_opaque_value(path, value)
+        if is_searched:
+            yield from self._visit_instance(path, value)
+
+    def _visit_container(self, path: str, value: Any) -> Iterator[tuple[str, object]]:
+        if isinstance(value, dict):
+            yield from self._add_mapping(MappingHolder(value, path))
+        elif not isinstance(value, tuple | frozenset):
+            self.holders.append(_SequenceHolder(value, path))
+        if len(value) > MAX_SEARCHED_ITEMS:
+            self._visit_opaque_value(path, value)
+        elif not isinstance(value, dict):
+            yield from ((f"{path}[{index}]", item) for index, item in enumerate(value))
+
+    def _visit_array(self, path: str, value: Any) -> Iterator[tuple[str, object]]:
+        if is_dense_array(value) and type(value) is not torch.nn.Parameter:
+            if value.nbytes <= self._max_array_bytes:
+                self.holders.append(ArrayHolder(value, path))
+            else:
+                self._large_arrays.append((path, value))
+        for name in ("_backward_hooks", "_post_accumulate_grad_hooks", "__dict__"):
+            yield path, getattr(value, name, None) or None
+
+    def _visit_opaque_value(self, path: str, value: Any) -> None:
+        """The search cannot enter `value`, or `value` has too many items."""
+
+    def _visit_class(self, value: type) -> Iterator[tuple[str, object]]:
+        path = f"{value.__module__}.{value.__qualname__}"
+        self.holders.append(_ClassHolder(value, path))
+        for name, member in vars(value).items():
+            is_metadata = name.startswith("__") and not callable(member)
+            if not (is_metadata or name in self._skipped_names):
+                yield _join_path(path, name), member
+        yield path, value.__bases__
+
+    def _visit_instance(self, path: str, value: Any) -> Iterator[tuple[str, object]]:
+        kind: Any = type(value)
+        if slot_names := list_slot_names(kind):
+            slots = _SlotValues(value, dict(zip(slot_names, slot_names, strict=True)))
+            yield from self._add_mapping(MappingHolder(slots, path, instance=value))
+        if kind.__dictoffset__:
+            attributes = object.__getattribute__(value, "__dict__")
+            registries = map(attributes.get, REGISTRY_NAMES if issubclass(kind, torch.nn.Module) else ())
+            for mapping in (*registries, attributes):
+                if isinstance(mapping, dict) and id(mapping) not in self._visited:
+                    self._visited[id(mapping)] = mapping
+                    yield from self._add_mapping(MappingHolder(mapping, path, instance=value))
+        yield path, kind
 
     def _add_mapping(self, holder: MappingHolder) -> Iterator[tuple[str, object]]:
         self.holders.append(holder)
-        if len(holder.content) <= MAX_SEARCHED_ITEMS:
-            yield from ((_join_path(holder.path, key), value) for key, value in holder.content.items())
+        items = holder.content.items() if len(holder.content) <= MAX_SEARCHED_ITEMS else ()
+        for index, (key, value) in enumerate(items):
+            if type(value) not in LEAF_TYPES and key not in self._skipped_names:
+                # A path is equal in every process, unlike a key such as a hook's id.
+                yield _join_path(holder.path, key if type(key) is str else index), value
 
-    def _visit_function(self, function: types.FunctionType) -> Iterator[tuple[str, object]]:
-        namespace, path = function.__globals__, function.__qualname__
-        yield from zip(function.__code__.co_freevars, function.__closure__ or (), strict=True)
+    def _visit_function(self, path: str, function: types.FunctionType) -> Iterator[tuple[str, object]]:
+        namespace = function.__globals__
+        for name, cell in zip(function.__code__.co_freevars, function.__closure__ or (), strict=True):
+            if id(cell) not in self._visited:
+                self._visited[id(cell)] = cell
+                yield from self._add_mapping(MappingHolder(_SlotValues(cell, {name: "cell_contents"}), path))
         if not self._is_user_module(module_name := namespace.get("__name__")):
             return
         yield from ((path, values) for values in (function.__defaults__, function.__kwdefaults__))
@@ -277,11 +353,13 @@ class MutableState:
                 self.holders.append(holder)
             assert holder.names is not None
             names = {name for name in iterate_code_names(function.__code__) if not name.startswith("__")}
-            for name in names - holder.names:
+            for name in sorted(names - holder.names):
                 holder.names.add(name)
+                yield name, sys.modules.get(name)  # The function may import it.
                 if name in namespace:
                     holder.content[name] = namespace[name]
-                    yield name, namespace[name]
+                    if name not in self._skipped_names:
+                        yield f"{module_name}.{name}", namespace[name]
 
 
 _WRAPPED_NAMES: dict[type, tuple[str, ...]] = {
@@ -292,7 +370,7 @@ _WRAPPED_NAMES: dict[type, tuple[str, ...]] = {
     property: ("fget", "fset"),
     staticmethod: ("__func__",),
     classmethod: ("__func__",),
-    _CACHE_TYPE: ("__wrapped__",),
+    CACHE_TYPE: ("__wrapped__",),
     torch.nn.modules.module._WrappedHook: ("hook",),
     Cut: ("model",),
 }
@@ -329,12 +407,12 @@ def _build_sparse_view(array: Any) -> Any:
     return (array.detach() if torch.is_tensor(array) else array)[slices]
 
 
-def _is_small_array(value: Any, max_bytes: int) -> bool:
+def is_dense_array(value: Any) -> bool:
+    """Return whether `value` is a writable tensor or array that has its elements in its own memory."""
     if type(value) is np.ndarray:
-        return value.nbytes <= max_bytes and value.flags.writeable
-    is_dense = type(value) is torch.Tensor and value.layout is torch.strided
-    is_plain = is_dense and not (value.is_meta or value.is_nested or value.is_quantized)
-    return is_plain and not value.is_inference() and value.nbytes <= max_bytes
+        return bool(value.flags.writeable)
+    is_dense = type(value) in (torch.Tensor, torch.nn.Parameter) and value.layout is torch.strided
+    return is_dense and not (value.is_meta or value.is_nested or value.is_quantized or value.is_inference())
 
 
 def _is_searched_instance(value: object, is_user_class: bool) -> bool:
@@ -359,6 +437,4 @@ def _is_import(change: Change) -> bool:
 
 
 def _join_path(path: object, key: object) -> str:
-    if key in ("_modules", "_buffers", "_parameters", "cell_contents") if type(key) is str else False:
-        return str(path)
-    return f"{path}.{key}" if type(key) is str else f"{path}[{key if type(key) is int else '...'}]"
+    return f"{path}.{key}" if type(key) is str else f"{path}[{key if type(key) in LEAF_TYPES else '...'}]"

@@ -13,13 +13,14 @@ from typing import NamedTuple
 import torch
 
 from gpsl.model.loading import load_task
-from gpsl.model.state.codec import EncodedState, Snapshot, decode_state
+from gpsl.model.state.codec import EncodedState, Snapshot
 from gpsl.replica.messages.trainer_messages import RunPlan
 from gpsl.replica.trainer.cpu.threads import set_trainer_threads
 from gpsl.replica.trainer.optimizers.horizon_change import plan_schedulers
 from gpsl.replica.trainer.state.built_values import (
     BuiltValues,
     build_values,
+    decode_trees,
     hash_built_values,
     replace_built_values,
 )
@@ -73,12 +74,12 @@ class TrainingEngine:
         self._reset_client_updater(total_steps)
 
     def restore_state(self, state: EncodedState, plan: RunPlan) -> None:
-        trees = decode_state(state)
+        trees = decode_trees(state)
         self.plan, model, change = plan, self.model, plan.rate_change
         self._set_threads(plan.pipeline)
         has_new_schedulers = plan_schedulers(model, trees, self._settings, plan)
         replace_built_values(model, trees, self._settings, plan)
-        model.prepare_restore(trees, plan.pipeline, plan.total_steps, plan.layout)
+        model.prepare_restore(trees, plan.pipeline, plan.total_steps)
         self._built_values = trees.get("built_values") or hash_built_values(model)
         if change:
             replanned_steps = change.completed_steps if has_new_schedulers else None

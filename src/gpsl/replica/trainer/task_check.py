@@ -8,8 +8,9 @@ Validation then runs on the first batch. The clients check their own passes, in 
 
 import contextlib
 import logging
+import os
 from collections.abc import Generator, Iterator
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 
 import numpy as np
 import torch
@@ -22,20 +23,21 @@ from gpsl.model.batch_transform import apply_batch_transform, get_batch_transfor
 from gpsl.model.loading import convert_task_errors, describe_exception, load_task
 from gpsl.model.precision import select_precision
 from gpsl.model.randomness import derive_seed, seed_generators, seed_torch
-from gpsl.model.state.codec import Snapshot, decode_state
+from gpsl.model.state.codec import Snapshot
 from gpsl.model.state.module_state import load_model_state
 from gpsl.model.state.mutable_state import has_equal_elements
+from gpsl.model.state.watched_objects import StateRuleError
 from gpsl.model.tensors import decode_rows, encode_tensor, get_row_type, get_state_tensors, get_torch_dtype
 from gpsl.replica.trainer.cpu.fused_step import step_optimizer
 from gpsl.replica.trainer.evaluation.evaluator import Evaluator, has_validation
 from gpsl.replica.trainer.evaluation.metric_check import check_metrics
 from gpsl.replica.trainer.optimizers.parameter_groups import list_optimized_tensors
+from gpsl.replica.trainer.state.built_values import decode_trees
 from gpsl.replica.trainer.state.client_values import (
     OPTIMIZER_BUILDERS,
     BuilderChangeError,
     watch_code_before_cut,
 )
-from gpsl.replica.trainer.state.created_values import CreatedValueCheck, mark_descriptors
 from gpsl.replica.trainer.state.halves import SplitModel
 from gpsl.replica.trainer.state.instances import build_next_model
 from gpsl.replica.trainer.state.model_half import ModelHalf
@@ -67,7 +69,6 @@ class TaskCheck:
     device: torch.device
     activations: memoryview
     labels: memoryview
-    _created_values: CreatedValueCheck = field(default_factory=CreatedValueCheck)
 
     def run_check(self, model: SplitModel) -> Generator[None, None, TaskError | None]:
         """Yield between steps, and raise `TaskError` on a difference. Restore `model` afterwards.
@@ -82,14 +83,13 @@ class TaskCheck:
             losses: _Results = {}
             try:
                 with (
-                    model.task_state.preserve_state_dict(),
                     model.preserve_shared_state(),
-                    mark_descriptors(),
+                    _mark_descriptors(),
                 ):
                     middle_state, expected = yield from self._train_reference_model(
                         model, initial_state, row_count, losses
                     )
-            except (BuilderChangeError, ClientParameterError):
+            except (StateRuleError, ClientParameterError):
                 raise
             except (Exception, SystemExit) as error:
                 cause = describe_exception(error)
@@ -102,7 +102,6 @@ class TaskCheck:
                 continue
             release_freed_memory()  # The reference model is a garbage cycle.
             with (
-                model.task_state.preserve_state_dict(),
                 model.preserve_shared_state(),
                 convert_task_errors("continuing from a saved state"),
             ):
@@ -110,7 +109,6 @@ class TaskCheck:
                 restored.task.pipeline = model.task.pipeline
                 actual = yield from self._train_from_state(restored, middle_state, row_count)
                 difference = _find_difference(actual, expected)
-                attributes = restored.list_attributes()
             del restored, middle_state, actual, expected
             release_freed_memory()
             if difference:
@@ -119,7 +117,6 @@ class TaskCheck:
                     "the result; save what the steps change in Task.state_dict, let the two optimizers' "
                     "hooks share no changing value, and use no unseeded generator or nondeterministic kernel"
                 )
-            self._created_values.check_restored_attributes(attributes)
             break
         if losses and has_validation(model.task):
             yield
@@ -168,18 +165,19 @@ class TaskCheck:
         seed, device = self.settings.training.seed, self.device
         inputs = self._decode_inputs(self._select_rows(0, row_count)[0])
         model = self._build_reference_model(inputs)
-        trees = decode_state(initial_state)
+        trees = decode_trees(initial_state)
         server = model.server
         with watch_code_before_cut(server.model, inputs, OPTIMIZER_BUILDERS):
             for half in (model.client, server):  # The state has the attributes that the builders have set.
-                load_model_state(half.model, trees[half.name], model.task, device)
+                load_model_state(half.model, trees[half.name], device)
             model.reset_optimizers(source.task.pipeline, self.total_steps)
+        model.state.load_values(trees["task"] | {"state_dict": None})
         snapshot, gradient_guard = Snapshot(), ClientGradientGuard(model.client.model, server.model)
-        self._created_values.record_attributes(model.list_attributes(), 0)
         for step in range(STEP_COUNT):
             yield
             if step == STEPS_BEFORE_RESTORE:
                 model.save_client_state(snapshot)
+            model.state.reset_transient_attributes()
             model.seed_private_generators(step)
             seed_generators(device, seed, "server window", step)
             seed_torch(device, derive_seed(seed, "server step") + step)
@@ -207,7 +205,7 @@ class TaskCheck:
             self._step_client_half(model, step)
             for half in (model.client, server) if step == 0 else ():
                 _scale_unchanged_parameters(half, trees.pop(half.name)["model"])
-            self._created_values.record_attributes(model.list_attributes(), step + 1)
+        model.state.list_values(is_complete=True)
         results = dict(list(losses.items())[STEPS_BEFORE_RESTORE:])
         middle_state = memoryview(snapshot.encode_state())
         del snapshot
@@ -219,8 +217,8 @@ class TaskCheck:
         self, model: SplitModel, state: memoryview, row_count: int
     ) -> Generator[None, None, _Results]:
         """In a pipeline, the server half runs ahead of the client-side updates."""
-        trees, pipeline = decode_state(state), model.task.pipeline
-        model.prepare_restore(trees, pipeline, self.total_steps, self.layout)
+        trees, pipeline = decode_trees(state), model.task.pipeline
+        model.prepare_restore(trees, pipeline, self.total_steps)
         model.load_state(trees)
         del trees
         training = replace(self.settings.training, batch_size=row_count, channels_last=False)
@@ -267,6 +265,21 @@ class TaskCheck:
             )
         )
         return activations.ravel().data, labels.ravel().data
+
+
+class FileDescriptor(int):
+    """A result of `os.open`. It is valid only in its own process, and this class is not a plain value."""
+
+
+@contextlib.contextmanager
+def _mark_descriptors() -> Iterator[None]:
+    """Let `os.open` return a `FileDescriptor` in the block. Nothing else tells one from a counter."""
+    open_descriptor = os.open
+    os.open = lambda *args, **kwargs: FileDescriptor(open_descriptor(*args, **kwargs))
+    try:
+        yield
+    finally:
+        os.open = open_descriptor
 
 
 def _scale_unchanged_parameters(half: ModelHalf, initial_tensors: dict[str, torch.Tensor]) -> None:

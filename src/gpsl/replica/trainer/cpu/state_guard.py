@@ -21,7 +21,7 @@ from typing import Any
 import torch
 from torch import nn
 
-from gpsl.model.checks.access_paths import list_instructions
+from gpsl.model.private_generators import iterate_code_objects
 from gpsl.model.splitting.model_part import Cut, ModelPart, has_state
 
 
@@ -79,7 +79,7 @@ class StateGuard:
         self._containers: list[Collection[object]] = []
         self._cells: list[types.CellType] = []
         self._assigned_cells: list[types.CellType] = []
-        self._client_changes: dict[Cut, object] = {}
+        self._mode_changes: dict[Cut, object] = {}
 
         pending = deque([*roots, *_list_global_hooks()])
         followed: set[tuple[int, str]] = set()
@@ -107,7 +107,7 @@ class StateGuard:
             and all(map(operator.is_, self._read_values(), self._values))
             and all(map(torch.Tensor.is_set_to, self.tensors, self._aliases))
             and self._tensor_states == list(map(_get_tensor_state, self.tensors))
-            and all(cut.list_client_changes() == changes for cut, changes in self._client_changes.items())
+            and all(cut.list_mode_changes() == changes for cut, changes in self._mode_changes.items())
         )
 
     @property
@@ -186,7 +186,7 @@ class StateGuard:
 
     def _visit_server_half(self, part: ModelPart) -> Iterable[object]:
         """A server half only calls its unsplit model, and passes no input to the client-side layers."""
-        self._client_changes[part.cut] = part.cut.list_client_changes()
+        self._mode_changes[part.cut] = part.cut.list_mode_changes()
         layers = filter(has_state, part.cut.list_skipped_modules())
         ignored = (*layers, part.cut, part.aliases, part._state_dict_hooks)
         self._visited |= {id(value): value for value in ignored}
@@ -224,7 +224,9 @@ class StateGuard:
             if name != "__class__":  # That cell serves `super()`, and the instance leads to all its classes.
                 self._cells.append(cell)
                 values.append(cell.cell_contents)
-        for instruction in list_instructions(function.__code__):
+        for instruction in chain.from_iterable(
+            map(dis.get_instructions, iterate_code_objects(function.__code__))
+        ):
             name = instruction.argval
             if instruction.opname in _SIDE_EFFECT_INSTRUCTIONS:
                 raise CaptureError(f"{function.__qualname__} assigns or imports {name}")

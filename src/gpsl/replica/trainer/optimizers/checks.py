@@ -2,7 +2,7 @@
 
 import contextlib
 import inspect
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Container, Iterable, Iterator
 from typing import Any
 
 import torch
@@ -11,7 +11,7 @@ from torch.optim.lr_scheduler import LRScheduler
 from torch.utils._pytree import tree_leaves, tree_map_only
 
 from gpsl.errors import TaskError
-from gpsl.model.state.namespaces import is_plain_data
+from gpsl.model.state.plain_values import is_plain_data
 from gpsl.replica.trainer.cpu.fused_step import is_unmodified
 from gpsl.replica.trainer.optimizers.parameter_groups import list_optimized_tensors
 
@@ -20,7 +20,9 @@ SGD_RATE_PER_ADAM_RATE = 100
 _MOMENT_KEYS = ("exp_avg", "exp_avg_sq", "momentum_buffer")
 
 
-def check_optimizer(optimizer: object, model: torch.nn.Module) -> None:
+def check_optimizer(
+    optimizer: object, model: torch.nn.Module, loss_parameters: Container[object] = ()
+) -> None:
     if not isinstance(optimizer, Optimizer):
         raise TaskError(f"build_optimizer returned {type(optimizer).__name__}, not an Optimizer")
     if name := _find_required_argument(optimizer.step):
@@ -31,11 +33,12 @@ def check_optimizer(optimizer: object, model: torch.nn.Module) -> None:
     tensors, model_parameters = list_optimized_tensors(optimizer), set(model.parameters())
     omitted = model_parameters.difference(tensors)
     for parameter in tensors:
-        if parameter.requires_grad and not (parameter in model_parameters or _is_copy(parameter, omitted)):
+        is_known = parameter in model_parameters or parameter in loss_parameters
+        if parameter.requires_grad and not (is_known or _is_copy(parameter, omitted)):
             raise TaskError(
                 f"build_optimizer added a parameter of shape {list(parameter.shape)} that is not in the half "
-                "it was called for; use its `parameters` argument, and put a loss's parameters in the server "
-                "model"
+                "it was called for; use its `parameters` argument, and keep a loss with parameters in an "
+                "attribute that __init__ or build_server_model sets"
             )
 
 
@@ -77,17 +80,39 @@ def compute_adam_rate(optimizer: Optimizer) -> float:
     )
 
 
+def is_timm_scheduler(scheduler: object) -> bool:
+    return hasattr(scheduler, "step_update")
+
+
+def advance_scheduler(scheduler: Any, step: int) -> None:
+    """Set the rates of `step`, which counts from 0. One of timm's two methods ignores its call."""
+    if is_timm_scheduler(scheduler):
+        scheduler.step(step)
+        scheduler.step_update(step)
+    else:
+        scheduler.step()
+
+
 def check_scheduler(scheduler: LRScheduler) -> None:
     for method_name in ("step", "state_dict", "load_state_dict"):
         if not hasattr(scheduler, method_name):
             raise TaskError(
                 f"build_scheduler returned {type(scheduler).__name__}, which has no {method_name}()"
             )
-    if name := _find_required_argument(scheduler.step):
+    if not is_timm_scheduler(scheduler) and (name := _find_required_argument(scheduler.step)):
         raise TaskError(
             f"build_scheduler returned {type(scheduler).__name__}, whose step() requires {name!r}; return a "
             "scheduler that advances by one step without arguments, such as torch.optim.lr_scheduler.LambdaLR"
         )
+
+
+def list_wrapped_optimizers(*roots: object) -> list[Optimizer]:
+    """Return the optimizers among `roots`, and those that they wrap."""
+    optimizers = [root for root in roots if isinstance(root, Optimizer)]
+    for owner in optimizers:
+        values = tree_leaves(list(vars(owner).values()))
+        optimizers += (value for value in values if isinstance(value, Optimizer) and value not in optimizers)
+    return optimizers
 
 
 @contextlib.contextmanager
@@ -96,10 +121,7 @@ def preserve_shared_dicts(optimizer: Optimizer) -> Iterator[None]:
 
     An optimizer that wraps others shares these with them, and its scheduler reaches them only so.
     """
-    optimizers = [optimizer]
-    for owner in optimizers:
-        values = tree_leaves(list(vars(owner).values()))
-        optimizers += (value for value in values if isinstance(value, Optimizer) and value not in optimizers)
+    optimizers = list_wrapped_optimizers(optimizer)
     previous_dicts = [_list_dicts(owner) for owner in optimizers]
     yield
     replacements: dict[int, Any] = {}

@@ -25,6 +25,16 @@ def list_optimized_tensors(optimizer: Optimizer | None) -> list[torch.Tensor]:
     return [tensor for group in optimizer.param_groups for tensor in group["params"]] if optimizer else []
 
 
+def remove_parameters(optimizer: Optimizer, parameters: set[torch.Tensor]) -> None:
+    """An empty group stays, because a scheduler may have an argument for each group."""
+    for group in optimizer.param_groups:
+        indices = [index for index, tensor in enumerate(group["params"]) if tensor not in parameters]
+        for key in group.keys() & {"params", "param_names"} if len(indices) < len(group["params"]) else ():
+            group[key][:] = [group[key][index] for index in indices]
+    for parameter in parameters.intersection(getattr(optimizer, "state", ())):
+        del optimizer.state[parameter]
+
+
 def list_group_names(optimizer: Optimizer | None, model: torch.nn.Module) -> GroupNames:
     names = {parameter: name for name, parameter in model.named_parameters()}
     return [list(map(names.get, group["params"])) for group in optimizer.param_groups] if optimizer else []

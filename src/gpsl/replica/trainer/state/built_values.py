@@ -12,14 +12,13 @@ from typing import Any, NamedTuple
 import torch
 from msgspec.structs import replace
 
-from gpsl.model.checks.cached_results import TREE_KEY
 from gpsl.model.loading import load_task
-from gpsl.model.state.attributes import try_encode
-from gpsl.model.state.codec import decode_tree, encode_tree
-from gpsl.model.state.namespaces import is_plain_data
+from gpsl.model.state.codec import EncodedState, decode_state, decode_tree, encode_tree
+from gpsl.model.state.plain_values import try_encode
 from gpsl.model.task_code import TaskCode
 from gpsl.model.task_modules import TASK_MODULES
 from gpsl.replica.messages.trainer_messages import RunPlan
+from gpsl.replica.trainer.state.former_attributes import convert_former_attributes
 from gpsl.replica.trainer.state.halves import SplitModel
 from gpsl.settings import PipelineSettings, RunSettings
 
@@ -38,6 +37,9 @@ class BuiltValues(NamedTuple):
     data_digests: dict[str, str]
     """Of the Task's data files. Empty before state format 6."""
 
+    def list_hashes(self) -> set[bytes]:
+        return {self.hashes[i : i + _HASH_BYTES] for i in range(0, len(self.hashes), _HASH_BYTES)}
+
     def list_changed_files(self, task_name: str) -> list[str]:
         digests = TASK_MODULES.get_data_digests(task_name)
         return [name for name, digest in self.data_digests.items() if digests.get(name, digest) != digest]
@@ -47,6 +49,18 @@ def read_built_values(trees: dict[str, Any]) -> BuiltValues:
     """Return the built values of a saved state. They are empty in a state from before release 0.4.0."""
     code_digest, hashes, *data_digests = trees.get("built_values", ("", b""))
     return BuiltValues(code_digest, hashes, dict(*data_digests))
+
+
+def decode_trees(state: EncodedState) -> dict[str, Any]:
+    """Return the trees of a state of any format, with the Task's attributes in `trees["task"]`."""
+    trees = decode_state(state)
+    if "late_task" in trees:
+        trees["task"] |= trees.pop("late_task")
+    else:
+        hashes = read_built_values(trees).list_hashes()
+        convert_former_attributes(trees, lambda key, value: _hash_value(key, encode_tree(value)) in hashes)
+        trees["task"]["needs_former_values"] = bool(hashes)
+    return trees
 
 
 def hash_built_values(model: SplitModel, values: _Values | None = None) -> BuiltValues:
@@ -68,16 +82,17 @@ def replace_built_values(
     has_other_code = not _get_code(model).has_digest(saved.code_digest)
     has_other_code |= bool(saved.list_changed_files(settings.training.task))
     if not (change or has_other_code):
-        if saved.code_digest:  # It may be the `former_digest`.
-            trees["built_values"] = BuiltValues(
-                _get_code(model).digest,
-                saved.hashes,
-                saved.data_digests or TASK_MODULES.get_data_digests(settings.training.task),
+        if "former_values" in trees["task"]:  # The keys of its hashes have another form.
+            trees["built_values"] = hash_built_values(
+                model, build_values(model, settings, plan.pipeline, plan.total_steps)
             )
         return
 
-    if has_other_code or (change and change.previous_total_steps != plan.total_steps):
-        trees.get("task", {}).pop(TREE_KEY, None)  # A cached function may now have other results.
+    if former_values := trees["task"].get("former_values"):
+        trees["task"]["former_values"] = {
+            key: x for key, x in former_values.items() if not x[-1] or torch.is_tensor(x[0])
+        }
+        trees["task"]["needs_former_values"] &= not has_other_code
     values, previous_values, repeated_values = (
         build_values(model, settings, plan.pipeline, plan.total_steps),
         {},
@@ -88,13 +103,16 @@ def replace_built_values(
         previous_values = build_values(model, previous_settings, plan.pipeline, change.previous_total_steps)
     hashes = set()
     if has_other_code:
-        hashes = {saved.hashes[i : i + _HASH_BYTES] for i in range(0, len(saved.hashes), _HASH_BYTES)}
+        hashes = saved.list_hashes()
         # An unseeded draw must stay, and so must a value that a builder derives from the weights.
         repeated_values = build_values(model, settings, plan.pipeline, plan.total_steps, trees)
     for key, container, name in list(_iterate_saved_values(model, trees)):
         if key[0] != "attribute" and key not in values:
             continue
-        if (content := encode_tree(container[name])) == values.get(key):
+        if key[0] == "attribute" and not container[name]:  # A step has deleted it.
+            continue
+        content = encode_tree(container[name][0] if key[0] == "attribute" else container[name])
+        if content == values.get(key):
             continue
         is_edited = _hash_value(key, content) in hashes and repeated_values.get(key) == values.get(key)
         if is_edited or content == previous_values.get(key):
@@ -114,7 +132,7 @@ def build_values(
 ) -> _Values:
     """Return the values of a new instance, whose optimizers' builders see the weights of any `trees`."""
     with model.preserve_shared_state():
-        model.task_state.variables.reset_attributes()
+        model.state.reset_values()
         instance = SplitModel(load_task(settings), settings.training.seed, model.device)
         for half in (instance.client, instance.server):
             weights = trees[half.name]["model"] if trees else {}
@@ -128,9 +146,7 @@ def build_values(
 
 def _list_values(model: SplitModel) -> _Values:
     values: _Values = {
-        ("attribute", index, *path): content
-        for index, (_, store) in enumerate(model.stores)
-        for path, content in store.encode_values().items()
+        ("attribute", *key): content for key, content in model.state.encode_built_values().items()
     }
     for half in (model.client, model.server):
         keys, buffers = half.model.state_dict().keys(), dict(half.model.named_buffers())
@@ -140,15 +156,15 @@ def _list_values(model: SplitModel) -> _Values:
             "optimizer": {"param_groups": half.optimizer.param_groups if half.optimizer else []},
         }
         for key, container, name in _iterate_half_values(half.name, tree):
-            if is_plain_data(container[name]) and (content := try_encode(container[name])):
+            if content := try_encode(container[name]):
                 values[key] = content
     return values
 
 
-def _iterate_saved_values(model: SplitModel, trees: dict[str, Any]) -> Iterator[tuple[_Key, Any, str]]:
-    for index, (tree_name, store) in enumerate(model.stores):
-        for path, (values, _, _) in trees.get(tree_name, {}).get(store.name, {}).items():
-            yield from ((("attribute", index, path, name), values, name) for name in values)
+def _iterate_saved_values(model: SplitModel, trees: dict[str, Any]) -> Iterator[tuple[_Key, Any, Any]]:
+    values = trees["task"].get("values", {})
+    unseeded_keys = set(trees["task"].get("unseeded_keys", ()))
+    yield from ((("attribute", *key), values, key) for key in values if key not in unseeded_keys)
     for half in (model.client, model.server):
         yield from _iterate_half_values(half.name, trees[half.name])
 

@@ -1,78 +1,138 @@
-"""Refuses a change of a value that the client half reads, from the moment its builder returns.
+"""Refuses a change of anything that the client half holds, from the moment its builder returns.
 
 The clients call only `build_client_model`, and then receive only the `state_dict`.
 """
 
 import contextlib
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator
 
 import torch
 from torch import nn
 
-from gpsl.errors import TaskError
-from gpsl.model.checks.hook_results import has_result
-from gpsl.model.checks.read_values import ReadValues, list_gradient_hooks
 from gpsl.model.randomness import seed_generators
 from gpsl.model.splitting.cut_search import isolate_state
-from gpsl.model.splitting.model_part import ModelPart, list_model_parts
+from gpsl.model.splitting.model_part import ModelPart, join_path, list_model_parts
+from gpsl.model.state.mutable_state import MISSING, Change
+from gpsl.model.state.plain_values import is_plain_data
+from gpsl.model.state.watched_objects import (
+    DigestHolder,
+    StateRuleError,
+    WatchedObjects,
+    is_equal_replacement,
+    list_model_tensors,
+)
 from gpsl.model.task import Task
 
 OPTIMIZER_BUILDERS = "the builder of an optimizer or a scheduler"
-_BUILDER_CHANGES = (".<hooks>", ".requires_grad")
-"""The endings of the paths that a builder may change. A hook without a result only observes, and the
-optimizer skips a parameter that it does not hold."""
 
 
-class BuilderChangeError(TaskError):
-    """A builder that the clients do not call changes what the client half reads."""
+class BuilderChangeError(StateRuleError):
+    """A builder that the clients do not call changes what the client half holds."""
 
 
 class ClientValues:
     def __init__(self, task: Task, client_model: nn.Module) -> None:
-        """Call this directly after `build_client_model`. The leader runs any later gradient hook itself."""
-        self._task, self._model = task, client_model
-        self._hooks = list_gradient_hooks(client_model)
-        self._step_values: ReadValues | None = None
+        """Call this directly after `build_client_model`."""
+        self._task, self.model = task, client_model
+        self._unsplit_modules: dict[str, nn.Module] = {}
+        """After `split_model`, the server half may hold its own copy of the client-side layers."""
+        self._objects = self._record_objects(nn.Module())
+        self._trainable_flags = self._list_trainable_flags()
 
     @contextlib.contextmanager
     def watch_server_builder(self) -> Iterator[None]:
         """The builder may call `eval()`, as to infer a shape. A half always starts with a call of `train`."""
-        values = self._record_values(dict(self._model.named_modules()), None)
+        hook_counts = self._count_gradient_hooks()
         yield
-        self._model.train()
-        paths = _list_builder_changes(values)
-        hooks = list_gradient_hooks(self._model)
-        if any(has_result(self._task, hook) and hook not in self._hooks for hook in hooks):
-            paths.append("a gradient hook")
-        _refuse_builder_changes("build_server_model", paths)
+        self.model.train()
+        paths = [
+            f"a gradient hook of {name}"
+            for name, _ in self._count_gradient_hooks().items() - hook_counts.items()
+        ]
+        self._check_builder("build_server_model", paths)
 
     @contextlib.contextmanager
     def watch_optimizer_builders(self, server_model: nn.Module) -> Iterator[None]:
-        """After `split_model`, the server half may hold its own copy of the client-side layers."""
-        copies = [part.cut.list_client_modules() for part in list_model_parts(server_model).values()]
-        values = [self._record_values(x, server_model) for x in (dict(self._model.named_modules()), *copies)]
+        """The leader itself runs the gradient hooks of these builders."""
+        for name, (parameter, was_trainable) in self._trainable_flags.items():
+            if name.startswith("server."):  # No state has this copy, which a refused step may have frozen.
+                parameter.requires_grad = was_trainable
+        self._objects = self._record_objects(server_model)
         yield
-        paths = sorted({path for item in values for path in _list_builder_changes(item)})
-        _refuse_builder_changes(OPTIMIZER_BUILDERS, paths)
+        self._check_builder(OPTIMIZER_BUILDERS, [])
 
-    def begin_attempt(self, server_model: nn.Module) -> None:
-        """A server half from `split_model` watches the modules of its own unsplit model."""
-        parts = list_model_parts(server_model).values()
-        watched_modules = {module for part in parts for module in part.cut.model.modules()}
-        modules = dict(self._model.named_modules(memo=watched_modules))
-        self._step_values = self._record_values(modules, server_model)
+    def holds_value(self, change: Change) -> bool:
+        object_ids, instance = self._objects.list_object_ids(), getattr(change.holder, "instance", None)
+        return id(change.holder.owner) in object_ids or (instance is not None and id(instance) in object_ids)
 
-    def check_steps(self) -> None:
-        if self._step_values and (changes := self._step_values.list_changes()):
-            raise TaskError(
-                f"the client model reads state that training has changed ({', '.join(changes)}), but the "
-                "clients receive only its state_dict; use that state only in the server model, or in a hook "
-                "that build_client_optimizer registers"
+    def refuse_step_change(self, change: Change) -> None:
+        """A server half from `split_model` checks the modes of its client-side layers itself."""
+        is_mode = change.key == "training" and id(getattr(change.holder, "instance", None)) in map(
+            id, self._unsplit_modules.values()
+        )
+        if not (is_mode or is_equal_replacement(change)):
+            raise _build_step_error(change.path)
+
+    def record_trainable_parameters(self) -> None:
+        self._trainable_flags = self._list_trainable_flags()
+
+    def check_trainable_parameters(self) -> None:
+        for name, (parameter, was_trainable) in self._trainable_flags.items():
+            if parameter.requires_grad != was_trainable:
+                raise _build_step_error(f"{name}.requires_grad")
+
+    def _list_trainable_flags(self) -> dict[str, tuple[nn.Parameter, bool]]:
+        modules = self._unsplit_modules.items()
+        parameters = [
+            x
+            for path, module in modules
+            for x in module.named_parameters(f"server.<unsplit>{path}", recurse=False)
+        ]
+        return {
+            name: (x, x.requires_grad) for name, x in (*parameters, *self.model.named_parameters("client"))
+        }
+
+    def _count_gradient_hooks(self) -> dict[str, int]:
+        return {
+            name: len(x._backward_hooks or ()) + len(x._post_accumulate_grad_hooks or ())
+            for name, x in self.model.named_parameters()
+        }
+
+    def _record_objects(self, server_model: nn.Module) -> WatchedObjects:
+        roots: dict[str, object] = {
+            join_path("client", x): module for x, module in self.model.named_modules()
+        }
+        server_parts = list(list_model_parts(server_model).values())
+        self._unsplit_modules = {
+            x: y for part in server_parts for x, y in part.cut.list_client_modules().items()
+        }
+        roots |= {f"server.<unsplit>{path}": module for path, module in self._unsplit_modules.items()}
+        tensors = [
+            *list_model_tensors(self.model),
+            *list_model_tensors(server_model),
+            *server_model.buffers(),
+        ]
+        cuts = [part.cut for part in list_model_parts(self.model).values()]
+        return WatchedObjects(self._task, roots, tensors, [*cuts, *server_parts])
+
+    def _check_builder(self, builder_name: str, paths: list[str]) -> None:
+        for change in self._objects.list_differences():
+            is_new = getattr(change.holder, "instance", None) is self._task and any(
+                change.before is x for x in (None, MISSING)
             )
+            # The client half may hold the Task, in which a builder keeps its model or its optimizer.
+            if not (is_new and not is_plain_data(change.after)) and type(change.holder) is not DigestHolder:
+                paths.append(change.path)
+        _refuse_builder_changes(builder_name, sorted(paths))
+        self.record_trainable_parameters()
 
-    def _record_values(self, modules: Mapping[str, nn.Module], server_model: nn.Module | None) -> ReadValues:
-        tensors = self._model.state_dict(keep_vars=True).values()
-        return ReadValues(self._task, modules, server_model, self._hooks, tensors)
+
+def _build_step_error(path: str) -> StateRuleError:
+    return StateRuleError(
+        f"a step changed {path}, which the client model holds, but the clients receive only its state_dict; "
+        "give the client model no reference to that value or to its owner, or keep it in a persistent buffer "
+        "that a hook of build_client_optimizer changes"
+    )
 
 
 @contextlib.contextmanager
@@ -121,13 +181,9 @@ def _trace_code_before_cut(part: ModelPart, activations: torch.Tensor) -> int | 
     return None
 
 
-def _list_builder_changes(values: ReadValues) -> list[str]:
-    return [path for path in values.list_changes() if not f".{path}".endswith(_BUILDER_CHANGES)]
-
-
 def _refuse_builder_changes(builder_name: str, paths: list[str]) -> None:
     if paths:
         raise BuilderChangeError(
-            f"{builder_name} changes what the client model reads ({', '.join(paths)}), but the clients call "
-            "only build_client_model; set it there, or keep it in a persistent buffer"
+            f"{builder_name} changes what the client model holds ({', '.join(paths[:3])}), but the "
+            "clients call only build_client_model; set it there, or keep it in a persistent buffer"
         )

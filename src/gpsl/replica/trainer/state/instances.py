@@ -19,7 +19,7 @@ _PARAMETER_HOOK_NAMES = ("_backward_hooks", "_post_accumulate_grad_hooks")
 
 def build_next_model(model: SplitModel, settings: RunSettings) -> SplitModel:
     """The new instance finds the global variables as they were before `model` took a step."""
-    model.task_state.variables.reset_attributes()
+    model.state.reset_values()
     try:
         return SplitModel(load_task(settings), settings.training.seed, model.device)
     except TaskError as error:
@@ -31,16 +31,18 @@ def build_next_model(model: SplitModel, settings: RunSettings) -> SplitModel:
 def replace_model(model: SplitModel, settings: RunSettings) -> SplitModel:
     """Return a successor of `model`, or raise `TaskError` if it would depend on the number of instances."""
     successor = build_next_model(model, settings)
+    successor.state.save_unseeded_values(model.state)
     addresses = {_get_address(tensor) for tensor in _list_tensors(model).values()} - {0}
     shared = {name: x for name, x in _list_tensors(successor).items() if _get_address(x) in addresses}
     if not (shared or any(_count_global_hooks().values())) and _has_equal_tensors(model, successor):
         return successor
-    successor.task_state.variables.reset_attributes()
+    successor.state.reset_values()
     state = MutableState(task_class := type(model.task), MAX_RESTORED_ARRAY_BYTES)
     state.add_roots({task_class.__name__: task_class})
     state.add_cached_results()
     previous, expected = successor, _describe_model(successor, shared)
     successor = build_next_model(previous, settings)
+    successor.state.save_unseeded_values(previous.state)
     names = sorted(name for name, _ in _describe_model(successor, shared).items() - expected.items())
     if not (names or _has_equal_tensors(previous, successor)):  # An unseeded draw also differs.
         names = [change.path for change in state.list_changes() if _is_array_edit(change)]

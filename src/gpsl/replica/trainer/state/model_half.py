@@ -3,31 +3,26 @@
 import contextlib
 import copy
 from collections import deque
-from collections.abc import Callable, Iterable, Iterator, Sequence, Set
+from collections.abc import Callable, Iterable, Iterator, Set
 from typing import Any
 
 import torch
 from torch.utils._pytree import tree_leaves
 
 from gpsl.errors import DivergenceError, TaskError
-from gpsl.model.checks.hidden_state import Queries
 from gpsl.model.loading import (
     convert_task_errors,
     get_trainable_parameters,
 )
-from gpsl.model.object_kinds import register_saved_objects
-from gpsl.model.state.alias_table import (
-    Alias,
-)
-from gpsl.model.state.attributes import AttributeStore, try_encode
 from gpsl.model.state.codec import Snapshot
 from gpsl.model.state.module_state import load_model_state, save_model_state
-from gpsl.model.state.namespaces import Namespaces, is_plain_data, list_model_namespaces, list_namespaces
+from gpsl.model.state.plain_values import is_plain_data, try_encode
 from gpsl.model.state.stored_aliases import renumber_optimizer_state
 from gpsl.model.state.stored_order import apply_stored_order
 from gpsl.model.task import Task
 from gpsl.model.tensors import get_state_tensors
 from gpsl.replica.trainer.optimizers.checks import (
+    advance_scheduler,
     check_optimizer,
     check_scheduler,
     is_plain_optimizer,
@@ -37,7 +32,6 @@ from gpsl.replica.trainer.optimizers.checks import (
     run_custom_zero_grad,
     save_omitted_state,
 )
-from gpsl.replica.trainer.optimizers.own_rate_changes import OwnRateChanges, decode_changes
 from gpsl.replica.trainer.optimizers.parameter_groups import (
     Gradients,
     GroupIndices,
@@ -46,16 +40,12 @@ from gpsl.replica.trainer.optimizers.parameter_groups import (
     build_unfrozen_groups,
     find_group_indices,
     list_group_names,
+    list_optimized_tensors,
+    remove_parameters,
 )
 from gpsl.replica.trainer.optimizers.scheduled_keys import find_scheduled_keys, replan_groups
-from gpsl.replica.trainer.optimizers.scheduler_aliases import SchedulerAliases
-from gpsl.replica.trainer.optimizers.scheduler_codec import SchedulerCodec
-from gpsl.replica.trainer.optimizers.scheduler_state import (
-    add_helper_functions,
-    list_base_rates,
-    list_scheduler_functions,
-    list_scheduler_namespaces,
-)
+from gpsl.replica.trainer.optimizers.scheduler_codec import list_base_rates, load_scheduler, save_scheduler
+from gpsl.replica.trainer.optimizers.scheduler_watch import SchedulerWatch, has_assigned_rate
 from gpsl.replica.trainer.state.averaging import MovingAverage, is_schedule_free, read_optimizer_average
 from gpsl.replica.trainer.state.finiteness import are_finite
 from gpsl.replica.trainer.state.parameter_hooks import ParameterHooks
@@ -80,9 +70,10 @@ class ModelHalf:
         task: Task,
         build_optimizer: OptimizerBuilder,
         device: torch.device,
-        halves: Sequence[torch.nn.Module],
-        queries: Queries,
+        other_model: torch.nn.Module,
+        is_loss_parameter: Callable[[torch.Tensor], bool],
     ) -> None:
+        """`other_model` is the other half. `is_loss_parameter` accepts a tensor of the Task outside both."""
         self.name = name
         self.model = model
         self.parameters = get_trainable_parameters(model)
@@ -109,31 +100,21 @@ class ModelHalf:
         self.has_plain_optimizer = False
         """Whether the Task built an unmodified Adam, AdamW or SGD."""
         self._scheduler_steps_left = 0
-        self._total_steps = 0
+        self.total_steps = 0
         self._rate_factor = 1.0
         self._task = task
         self._build_optimizer = build_optimizer
         self._device = device
-        self._halves = halves
-        self._queries = queries
-        self._other_stores: list[AttributeStore] = []
-        self._scheduler_codec: SchedulerCodec | None = None
-        self._scheduler_aliases = SchedulerAliases(None, set())
+        self._other_model, self._is_loss_parameter = other_model, is_loss_parameter
+        self.loss_parameters: list[torch.Tensor] = []
+        """The tensors outside both halves that the server-side optimizer trains. `TaskState` saves them."""
         self._scheduled_windows: deque[ScheduledWindow] = deque()
         """The windows through which the scheduler has advanced before their updates."""
         self._updated_window: ScheduledWindow | None = None
         """The last such window that has had its update."""
         self.watch_rates: Callable[[str], contextlib.AbstractContextManager[object]] = contextlib.nullcontext
         """Encloses the Task's code that the argument names, which may change a rate of either half."""
-        self.own_changes = OwnRateChanges(None, None)
-        tensors = list_state_tensors(halves)
-        self.model_attributes = AttributeStore(
-            "attributes", lambda: list_model_namespaces(model, task), task, tensors, device, queries
-        )
-        self.other_attributes = AttributeStore(
-            "other_attributes", self._list_other_namespaces, task, tensors, device, queries
-        )
-        self.scheduler_attributes: AttributeStore | None = None
+        self._scheduler_watch = SchedulerWatch(None, None, {})
         self._has_moving_average = bool(task.training_settings.ema_decay and self.parameters)
         self._average = MovingAverage(task.training_settings.ema_decay)
 
@@ -150,7 +131,7 @@ class ModelHalf:
     def reset_optimizer(self, total_steps: int | None) -> None:
         """Build a new optimizer, and a scheduler unless `total_steps` is still unknown."""
         self._scheduler_steps_left = (total_steps or 1) - 1
-        self.scheduler, self._total_steps = None, total_steps or 0
+        self.scheduler, self.total_steps = None, total_steps or 0
         self._scheduled_windows, self._updated_window = deque(), None
         if not self.parameters:
             return
@@ -158,7 +139,7 @@ class ModelHalf:
             unfrozen_groups = []
             if self._initially_frozen and self.name == "server":
                 unfrozen_groups = build_unfrozen_groups(self._build_optimizer, self._all_parameters)
-            self._parameter_hooks.remove_later_hooks()
+            self.remove_builder_hooks()
             self.optimizer = self.build_checked_optimizer()
             self._group_indices = find_group_indices(self.optimizer, unfrozen_groups, self._all_parameters)
             for rate in self._base_rates[len(self.optimizer.param_groups) :]:
@@ -168,8 +149,14 @@ class ModelHalf:
             if self.scheduler is not None:
                 check_scheduler(self.scheduler)
             self.has_plain_optimizer = is_plain_optimizer(self.optimizer)  # `build_scheduler` may add hooks.
-        register_saved_objects(self.optimizer, self.scheduler)
         self._parameter_hooks.record_hooks()
+
+    def remove_builder_hooks(self) -> None:
+        self._parameter_hooks.remove_later_hooks()
+
+    def watch_scheduler(self, shared_values: dict[str, object]) -> None:
+        """Call this for a new scheduler. `shared_values` are those that it shares with the Task, by path."""
+        self._scheduler_watch = SchedulerWatch(self.optimizer, self.scheduler, shared_values)
 
     @property
     def has_builder_hooks(self) -> bool:
@@ -187,28 +174,6 @@ class ModelHalf:
             gradient = gradients.get(parameter)
             parameter.grad = None if gradient is None else torch.empty_like(parameter).copy_(gradient)
 
-    def watch_scheduler(self, other_stores: Iterable[AttributeStore]) -> None:
-        """Call this for a new scheduler. Its `state_dict` omits the state of its functions."""
-        self.scheduler_attributes, self._other_stores = None, list(other_stores)
-        shared_ids = {i for store in self._other_stores for i in store.list_mutable_ids()}
-        self._scheduler_codec = (
-            SchedulerCodec(self.scheduler, self._task, shared_ids) if self.scheduler else None
-        )
-        self.own_changes = OwnRateChanges(self.optimizer, self.scheduler)
-        self._scheduler_aliases = SchedulerAliases(self.scheduler, shared_ids)
-        functions = list_scheduler_functions(self.scheduler)
-        if self._scheduler_codec:
-            add_helper_functions(functions, self._scheduler_codec.list_unshared_objects())
-        if functions:
-            self.scheduler_attributes = AttributeStore(
-                "scheduler_attributes",
-                lambda: list_scheduler_namespaces(functions, self._task, self._halves, shared_ids),
-                self._task,
-                list_state_tensors(self._halves),
-                self._device,
-                self._queries,
-            )
-
     @property
     def has_independent_update(self) -> bool:
         """Whether an update runs none of the Task's code once `schedule_window` has run."""
@@ -221,12 +186,37 @@ class ModelHalf:
         trainable = set(self.parameters)
         with apply_stored_order(self.model, self._stored_keys):
             optimizer = self._build_optimizer([p for p in self.model.parameters() if p in trainable])
-        check_optimizer(optimizer, self.model)
+        if isinstance(optimizer, torch.optim.Optimizer):
+            self._select_parameters(optimizer)
+        check_optimizer(optimizer, self.model, set(self.loss_parameters))
         if is_schedule_free(optimizer):
             if self._task.training_settings.ema_decay:
                 raise TaskError(f"{type(optimizer).__name__} averages the weights; remove training.ema_decay")
             optimizer.train()  # type: ignore[attr-defined]
         return optimizer
+
+    def _select_parameters(self, optimizer: torch.optim.Optimizer) -> None:
+        """A builder may cover the unsplit model and the loss, as timm's layer decay needs."""
+        tensors = dict.fromkeys(list_optimized_tensors(optimizer))
+        if tensors.keys().isdisjoint(self.parameters):
+            return
+        own_tensors, other_tensors = (
+            set(self._all_parameters),
+            tensors.keys() & self._other_model.parameters(),
+        )
+        loss_parameters = [
+            x
+            for x in tensors
+            if x not in own_tensors and x not in other_tensors and self._is_loss_parameter(x)
+        ]
+        if self.name == "server":
+            self.loss_parameters = loss_parameters
+        remove_parameters(optimizer, other_tensors.union(loss_parameters).difference(self.loss_parameters))
+        self._clear_loss_gradients()
+
+    def _clear_loss_gradients(self) -> None:
+        for parameter in self.loss_parameters:
+            parameter.grad = None
 
     def clip_gradients(self) -> None:
         """Call this before each step of the optimizer, which also gets any newly unfrozen parameters."""
@@ -235,7 +225,7 @@ class ModelHalf:
         if unfrozen := {name: p for name, p in self._initially_frozen.items() if p.grad is not None}:
             add_unfrozen_parameters(self.optimizer, unfrozen, self._group_indices)
         if max_norm := self._task.training_settings.max_gradient_norm:
-            torch.nn.utils.clip_grad_norm_(self._all_parameters, max_norm)
+            torch.nn.utils.clip_grad_norm_([*self._all_parameters, *self.loss_parameters], max_norm)
 
     def advance_scheduler(self, step_count: int) -> None:
         """Stop at the last planned step's rate. Clients or samples that enter later lengthen a run."""
@@ -243,20 +233,16 @@ class ModelHalf:
             for _ in range(min(step_count, self._scheduler_steps_left)):
                 self.step_scheduler()
 
-    @contextlib.contextmanager
-    def track_scheduler(self) -> Iterator[None]:
+    def track_scheduler(self) -> contextlib.AbstractContextManager[None]:
         """The block calls `step_scheduler`, and no other code of the Task."""
-        self.own_changes.record_assignments()
-        with self._scheduler_aliases.refuse_changes():
-            yield
-        self.own_changes.record_rates(self._scheduled_steps)
+        return self._scheduler_watch.enclose_scheduler_steps()
 
     def step_scheduler(self) -> None:
         if self._scheduler_steps_left > 0:
             self._scheduler_steps_left -= 1
             if self.scheduler:
                 self._scale_rates(1 / self._rate_factor)  # It may derive a rate from the last one.
-                self.scheduler.step()
+                advance_scheduler(self.scheduler, self._scheduled_steps)
                 self._scale_rates(self._rate_factor)
 
     def schedule_window(self, step_count: int) -> None:
@@ -294,7 +280,7 @@ class ModelHalf:
 
     @property
     def _scheduled_steps(self) -> int:
-        return self._total_steps - 1 - self._scheduler_steps_left
+        return self.total_steps - 1 - self._scheduler_steps_left
 
     def _scale_rates(self, factor: float) -> None:
         for group in self.optimizer.param_groups if self.optimizer and factor != 1 else ():
@@ -304,7 +290,8 @@ class ModelHalf:
     def finish_rate_change(self, tree: dict[str, Any], factor_ratio: float) -> None:
         """Call this when the Task's own state is restored too, because it may include the optimizer's."""
         self._scale_rates(factor_ratio)
-        self.own_changes.record_rates(self._scheduled_steps)
+        self._scheduler_watch.record_rates()
+        self._scheduler_watch.has_assigned_rate = has_assigned_rate(tree)
         self.advance_scheduler(tree.get("deferred_steps", 0))
 
     @contextlib.contextmanager
@@ -313,6 +300,7 @@ class ModelHalf:
         with self.watch_rates(f"the {self.name}-side optimizer or its hook"):
             yield
         run_custom_zero_grad(self.optimizer)
+        self._clear_loss_gradients()
 
     def update_average(self, step_count: int) -> None:
         """Call this once after each window, which had `step_count` steps."""
@@ -329,12 +317,7 @@ class ModelHalf:
             return read_optimizer_average(self.optimizer, self.model, self.parameters)
         return (self._average.tensors or get_state_tensors(self.model)) if self._has_moving_average else {}
 
-    def save_state(
-        self,
-        snapshot: Snapshot,
-        aliases: list[list[Alias]] | None = None,
-        extend_tree: Callable[[dict[str, Any]], dict[str, Any]] = lambda tree: {},
-    ) -> None:
+    def save_state(self, snapshot: Snapshot) -> None:
         """Add this half to `snapshot`. Raise `TaskError` if a weight or an optimizer value is not finite."""
         self._parameter_hooks.check_hooks(self._task if self.name == "server" else None)
         window, optimizer_state = self._updated_window, dict[str, Any](state={})
@@ -344,7 +327,12 @@ class ModelHalf:
             ):
                 optimizer_state = self.optimizer.state_dict()
         unfrozen = (parameter for parameter in self._initially_frozen.values() if parameter.requires_grad)
-        tensors = [*self.parameters, *unfrozen, *tree_leaves(optimizer_state.get("state", optimizer_state))]
+        tensors = [
+            *self.parameters,
+            *self.loss_parameters,
+            *unfrozen,
+            *tree_leaves(optimizer_state.get("state", optimizer_state)),
+        ]
         # An attention mask has negative infinities, and a running minimum starts at positive infinity.
         buffers = list(self.model.named_buffers())
         if not are_finite([*tensors, *(buffer for _, buffer in buffers)]) and (
@@ -362,37 +350,31 @@ class ModelHalf:
             "group_names": list_group_names(self.optimizer, self.model),
             "frozen_names": [name for name, p in self.model.named_parameters() if not p.requires_grad],
             "hook_changes": self._parameter_hooks.list_changes(),
-            "total_steps": self._total_steps,
+            "total_steps": self.total_steps,
             "average": self.read_average(),
             "average_steps": self._average.step_count,
-            **self.model_attributes.save_attributes(),
-            **self.other_attributes.save_attributes(),
             **(window.scheduler_tree if window else self._save_scheduler()),
         }
-        snapshot.add_tree(self.name, tree | {"aliases": aliases} | extend_tree(tree))
+        snapshot.add_tree(self.name, tree)
 
     def _save_scheduler(self) -> dict[str, Any]:
         return {
-            "scheduler": self._scheduler_codec.save_state() if self._scheduler_codec else None,
-            "scheduler_aliases": self._scheduler_aliases.save_aliases(),
-            "rate_changes": self.own_changes.changes,
+            "scheduler": save_scheduler(self.scheduler),
             "scheduler_steps_left": self._scheduler_steps_left,
-            **(self.scheduler_attributes.save_attributes() if self.scheduler_attributes else {}),
+            "has_assigned_rate": self._scheduler_watch.has_assigned_rate,
         }
 
     def describe_schedule(self) -> object:
-        """Return a value that is equal for two schedulers with equal states, functions' values and groups."""
+        """Return a value that is equal for two schedulers with equal states and groups."""
         groups = self.optimizer.param_groups if self.optimizer else []
         options = [
             {key: x for key, x in group.items() if key != "params" and is_plain_data(x)} for group in groups
         ]
-        attributes = self.scheduler_attributes and self.scheduler_attributes.encode_values()
-        return try_encode([options, self._save_scheduler()["scheduler"]]), attributes
+        return try_encode([options, save_scheduler(self.scheduler)])
 
     def load_state(self, tree: dict[str, Any], rate_factor: float = 1.0) -> None:
         self._rate_factor = rate_factor
-        self.own_changes = self._load_own_changes(tree)
-        self.load_weights(tree)
+        load_model_state(self.model, tree, self._device)
         if "frozen_names" in tree:
             self._set_frozen_parameters(set(tree["frozen_names"]))
         for parameter in self._initially_frozen.values():
@@ -409,16 +391,9 @@ class ModelHalf:
             load_omitted_state(self.optimizer, self.model, tree.get("omitted_state", {}))
             if "replanned_groups" in tree:
                 replan_groups(self.optimizer.param_groups, *tree["replanned_groups"])
-        if self._scheduler_codec:
-            self._scheduler_codec.load_state(tree["scheduler"])
-            self._scheduler_aliases.restore_aliases(tree.get("scheduler_aliases", {}))
-        if self.scheduler_attributes:
-            self.scheduler_attributes.load_attributes(tree)
-            self.scheduler_attributes.begin_attempt(tree)
+        load_scheduler(self.scheduler, tree["scheduler"])
         if tree.get("lost_steps"):  # In state format 2, a scheduler may lag.
-            self.advance_scheduler(tree["lost_steps"] * self._scheduler_steps_left // self._total_steps)
-        self.other_attributes.load_attributes(tree)
-        self.own_changes.record_rates(self._scheduled_steps)
+            self.advance_scheduler(tree["lost_steps"] * self._scheduler_steps_left // self.total_steps)
 
     @contextlib.contextmanager
     def preserve_replanned_schedule(self, tree: dict[str, Any]) -> Iterator[None]:
@@ -427,68 +402,51 @@ class ModelHalf:
             yield
             return
         groups = [dict(group) for group in self.optimizer.param_groups]
-        scheduler_state = self._scheduler_codec.save_state() if self._scheduler_codec else None
-        aliases = dict.fromkeys(self._scheduler_aliases.save_aliases(), False)
+        scheduler_state = copy.deepcopy(save_scheduler(self.scheduler))
         yield
         for group, values in zip(self.optimizer.param_groups, groups, strict=False):
             group.update(values)
-        if self._scheduler_codec:
-            self._scheduler_codec.load_state(scheduler_state)
-            self._scheduler_aliases.restore_aliases(aliases)
-
-    def _load_own_changes(self, tree: dict[str, Any]) -> OwnRateChanges:
-        return OwnRateChanges(self.optimizer, self.scheduler, self._rate_factor, decode_changes(tree))
+        load_scheduler(self.scheduler, scheduler_state)
 
     def begin_attempt(self, tree: dict[str, Any]) -> None:
         """Call this when the Task's own state is restored too."""
         self._parameter_hooks.begin_attempt(tree.get("hook_changes", ()))
 
-    def load_weights(self, tree: dict[str, Any]) -> None:
-        load_model_state(self.model, tree, self._task, self._device)
-        self.model_attributes.finish_loading(tree)
+    def find_scheduled_keys(self, tree: dict[str, Any]) -> set[str]:
+        """Return the options that a new scheduler sets. The optimizer must be built again afterwards."""
+        self._base_rates = list_base_rates(tree["scheduler"])
+        return find_scheduled_keys(self._task, self.optimizer, self.total_steps) if self.optimizer else set()
 
     def replan_rates(
-        self, tree: dict[str, Any], completed_steps: int, rate_factor: float, previous_factor: float
+        self,
+        tree: dict[str, Any],
+        keys: set[str],
+        completed_steps: int,
+        rate_factors: tuple[float, float],
+        encode_values: Callable[[], object],
     ) -> dict[str, Any]:
-        """Return `tree` with the values of a new scheduler that has advanced by `completed_steps`."""
+        """Return `tree` with the options `keys` of the new scheduler after `completed_steps`.
+
+        `rate_factors` are the new and the saved `--lr-factor`. `encode_values` encodes the Task's attributes.
+        """
         if self.optimizer is None:
             return tree
-        self._rate_factor = rate_factor
-        keys = find_scheduled_keys(self._task, self.optimizer, self._total_steps)
-        self._base_rates = list_base_rates(tree["scheduler"])
-        self.reset_optimizer(self._total_steps)
-        self.watch_scheduler(self._other_stores)
+        self._rate_factor, previous_factor = rate_factors
         self._scale_rates(self._rate_factor)
         completed_steps = min(completed_steps, self._scheduler_steps_left)
         has_same_groups = len(tree["optimizer"].get("param_groups", ())) == len(self.optimizer.param_groups)
-        deferred_steps = int(bool(completed_steps and self.scheduler_attributes and has_same_groups))
-        attributes = [store.encode_values() for store in self._other_stores]
-        own_changes, last_step = self._load_own_changes(tree), completed_steps - deferred_steps
-        for step in own_changes.list_steps():
-            self.advance_scheduler(min(step, last_step) - self._scheduled_steps)
-            own_changes.repeat_changes(step)
-        self.advance_scheduler(last_step - self._scheduled_steps)
+        deferred_steps, attributes = int(bool(completed_steps and has_same_groups)), encode_values()
+        self.advance_scheduler(completed_steps - deferred_steps)
         # The last step follows the restore of the attributes that it reads, unless it would change them.
-        if attributes != [store.encode_values() for store in self._other_stores]:
+        if attributes != encode_values():
             self.advance_scheduler(deferred_steps)
             deferred_steps = 0
         values = [{key: group[key] for key in group if key in keys} for group in self.optimizer.param_groups]
         return tree | {
-            "replanned_groups": (values, rate_factor / previous_factor),
+            "replanned_groups": (values, self._rate_factor / previous_factor),
             "lost_steps": 0,
+            "has_assigned_rate": False,
             "deferred_steps": deferred_steps,
-            "scheduler": self.scheduler.state_dict() if self.scheduler else None,
+            "scheduler": None,
             "scheduler_steps_left": self._scheduler_steps_left,
-            "scheduler_attributes": {},
         }
-
-    def _list_other_namespaces(self) -> Namespaces:
-        """`compute_loss` runs in the server-side steps, so the Task's own state is saved with them."""
-        roots: dict[str, object] = {"": self._task} if self.name == "server" else {}
-        if self.optimizer:
-            roots[".optimizer"] = self.optimizer
-        return list_namespaces(roots, self._task, self._halves)
-
-
-def list_state_tensors(halves: Sequence[torch.nn.Module]) -> list[object]:
-    return tree_leaves([(half.state_dict(), list(half.buffers())) for half in halves])

@@ -4,12 +4,9 @@ from collections import Counter
 from collections.abc import Iterable
 
 import torch
-from torch.utils._pytree import tree_leaves
-from torch.utils.hooks import RemovableHandle
 
 from gpsl.errors import TaskError
-from gpsl.model.checks.code_search import CodeSearch
-from gpsl.model.task import Task, list_declared_names
+from gpsl.model.task import Task
 
 _REGISTRY_NAMES = ("_backward_hooks", "_post_accumulate_grad_hooks")
 
@@ -21,7 +18,6 @@ class ParameterHooks:
     def __init__(self, model: torch.nn.Module) -> None:
         self._parameters = dict(model.named_parameters())
         self._initial_hooks = self._built_hooks = self._list_hooks()
-        self._covered_keys: set[int] = set()
         self._missing_changes: Counter[_Change] = Counter()
         """The saved changes, if the restore has not repeated them all. The next window must."""
 
@@ -60,7 +56,7 @@ class ParameterHooks:
         self._missing_changes = changes if changes - Counter(self.list_changes()) else Counter()
 
     def check_hooks(self, task: Task | None) -> None:
-        """Accept the hooks that `task.load_state_dict` seems to cover, unless a restore has lost one."""
+        """Accept a step's changes if `task` has a `load_state_dict`, unless a restore has lost one."""
         if self._missing_changes and (lost := self._missing_changes - Counter(self.list_changes())):
             raise TaskError(
                 f"an earlier step added or removed a gradient hook of the parameter {min(lost)[0]!r}, and "
@@ -68,13 +64,7 @@ class ParameterHooks:
             )
         self._missing_changes.clear()
         changes = self._list_hooks() ^ self._built_hooks
-        if (
-            changes
-            and task
-            and _are_hooks_restored(task, {key for _, _, key in changes} - self._covered_keys)
-        ):
-            self._covered_keys = {key for _, _, key in changes}
-        elif changes:
+        if changes and (task is None or type(task).load_state_dict is Task.load_state_dict):
             raise TaskError(
                 f"a step added or removed a gradient hook of the parameter {min(changes)[0]!r}, which a "
                 "failover could not restore; register it in the model's builder, and enable it by a flag"
@@ -87,14 +77,3 @@ class ParameterHooks:
             for registry_name in _REGISTRY_NAMES
             for key in getattr(parameter, registry_name) or ()
         }
-
-
-def _are_hooks_restored(task: Task, keys: set[int]) -> bool:
-    """Return whether `load_state_dict` registers hooks, or names the attributes that have their handles."""
-    if not keys:
-        return True
-    names = CodeSearch(task, {}, [task.load_state_dict]).list_all_uses()
-    if names.keys() & {"register_hook", "register_post_accumulate_grad_hook"}:
-        return True
-    values = tree_leaves([vars(task).get(name) for name in list_declared_names(task)])
-    return keys <= {value.id for value in values if isinstance(value, RemovableHandle)}

@@ -53,6 +53,7 @@ class ServerTrainer:
     def __init__(
         self, model: SplitModel, training: TrainingSettings, layout: Layout, device: torch.device
     ) -> None:
+        self._state = model.state
         self._server = model.server
         self._training = training
         self._layout = layout
@@ -127,6 +128,7 @@ class ServerTrainer:
                 continue
             rows = transfers.read_activations(step)
             seed_torch(device, first_seed + step)
+            self._state.reset_transient_attributes()
             is_measured = measures_curvature and batches.needs_gradients and step == batches.step_count - 1
             with transfers.overlap_pass(step), self._server.watch_rates("compute_loss or the server model"):
                 losses[step], input_gradient = self._executor.run_pass(

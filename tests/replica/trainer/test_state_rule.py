@@ -1,4 +1,4 @@
-"""State outside a Task's plain attributes is restored or refused, and its log files keep working."""
+"""The rule for a Task's state: a change is restored bit for bit, or refused before its step commits."""
 
 import csv
 import ctypes
@@ -7,12 +7,13 @@ import fractions
 import functools
 import hashlib
 import importlib
-import io
 import itertools
 import logging
+import queue
 import random
 import sys
 import types
+from collections import defaultdict
 
 import numpy as np
 import pytest
@@ -20,9 +21,11 @@ import torch
 from torch import nn
 from torch.optim.lr_scheduler import ChainedScheduler, LambdaLR
 
+from gpsl.errors import TaskError
 from gpsl.model import object_kinds
-from gpsl.model.checks.change_guard import MAX_COPIED_BYTES
 from gpsl.model.state.codec import decode_state
+from gpsl.model.state.mutable_state import MAX_ARRAY_BYTES
+from gpsl.model.state.watched_objects import MAX_COMPARED_BYTES
 from gpsl.model.tensors import encode_tensor
 from gpsl.replica.trainer.engine import Window
 from gpsl.settings import PipelineSettings
@@ -151,12 +154,6 @@ def update_hash(task):
     return task.value.digest()[0]
 
 
-def read_total_through_alias(task):
-    meter = task.value
-    meter.add_one()
-    return meter.total
-
-
 def call_value(task):
     return task.value()
 
@@ -165,23 +162,99 @@ def advance_iterator(task):
     return next(task.value)
 
 
+def swap_tensors(task):
+    task.value[:] = task.value[1], task.value[0].add_(1)
+    return task.value[0].item()
+
+
+def count_nested_keys(task):
+    task.value[task.step_count % 2][task.step_count % 3] += 1
+    return sum(task.value[0].values())
+
+
+def build_shared_list():
+    history = []
+    return {"first": history, "second": history}
+
+
+def build_views():
+    table = torch.zeros(2, 2)
+    return [table, table[0]]
+
+
+def add_to_large_array(task):
+    task.value[task.step_count] += 1
+    return float(task.value.sum())
+
+
+def assign_value(build_value):
+    def update_value(task):
+        task.value = build_value(task)
+        return 1
+
+    return update_value
+
+
+def create_view(task):
+    if task.value is None:
+        task.value = torch.zeros(2, 2)
+        task.row = task.value[1]
+    return task.value.add_(1).sum().item() + task.row.sum().item()
+
+
+def assign_data(task):
+    task.value[1].data = task.value[1].data + 1
+    return task.value[0].sum().item()
+
+
+def draw_unseeded_number():
+    return np.random.default_rng().random()
+
+
 RESTORED_CASES = {
-    "library_object": (build_library_meter, lambda task: task.value.add_one()),
-    "bound_method": (lambda: build_library_meter().add_one, call_value),
-    "slots": (Counter, lambda task: task.value.add_one()),
-    "partial": (lambda: functools.partial(lambda calls: calls.append(1) or len(calls), []), call_value),
+    "list": (list, lambda task: task.value.append(1) or len(task.value)),
+    "nested_defaultdict": (lambda: defaultdict(lambda: defaultdict(lambda: 1)), count_nested_keys),
+    "shared_list": (
+        build_shared_list,
+        lambda task: task.value["first"].append(1) or len(task.value["second"]),
+    ),
+    "swapped_tensors": (lambda: [torch.zeros(()), torch.ones(())], swap_tensors),
+    "built_view": (build_views, lambda task: task.value[0].add_(1).sum().item() + task.value[1][0].item()),
     "tensor_beside_an_object": (
         lambda: [Counter(), torch.zeros(())],
         lambda task: task.value[1].add_(1).item(),
     ),
-    "closure": (build_closure, call_value),
-    "default_argument": (lambda: lambda calls=[]: calls.append(1) or len(calls), call_value),
-    "global_number": (int, add_to_global),
-    "global_list": (int, lambda _: GLOBAL_HISTORY.append(1) or len(GLOBAL_HISTORY)),
-    "class_attribute": (int, add_to_class),
+    "teacher": (lambda: nn.Linear(MAX_ARRAY_BYTES, 1), add_to_teacher),
+    "teacher_above_the_compared_bytes": (lambda: nn.Linear(MAX_COMPARED_BYTES // 2, 1), add_to_teacher),
+    "large_array": (lambda: np.zeros(MAX_ARRAY_BYTES), add_to_large_array),
+    "equal_object": (Counter, assign_value(lambda _: Counter())),
     "constant_extension_object": (hashlib.sha256, lambda task: task.value.digest()[0]),
 }
+RESETTABLE_CASES = {
+    "library_object": (build_library_meter, lambda task: task.value.add_one()),
+    "bound_method": (lambda: build_library_meter().add_one, call_value),
+    "slots": (Counter, lambda task: task.value.add_one()),
+    "partial": (lambda: functools.partial(lambda calls: calls.append(1) or len(calls), []), call_value),
+    "closure": (build_closure, call_value),
+    "default_argument": (lambda: lambda calls=[]: calls.append(1) or len(calls), call_value),
+    "cache": (lambda: functools.cache(lambda: 1), call_value),
+    "new_object": (int, assign_value(lambda task: torch.distributions.Normal(task.step_count, 1.0))),
+}
+GLOBAL_CASES = {
+    "global_count": (int, add_to_global),
+    "GLOBAL_HISTORY": (int, lambda _: GLOBAL_HISTORY.append(1) or len(GLOBAL_HISTORY)),
+    "shared_total": (int, add_to_class),
+}
 REFUSED_CASES = {
+    **RESETTABLE_CASES,
+    "tensor_of_an_optimizer": (lambda: torch.optim.Adam([torch.zeros(())]), step_optimizer),
+    "address": (dict, lambda task: task.value.setdefault(id(task), 1)),
+    "structure_sequence": (int, assign_value(lambda _: torch.ones(2).max(0))),
+    "new_view": (lambda: None, create_view),
+    "assigned_data": (build_views, assign_data),
+    "queue": (queue.Queue, lambda task: task.value.put(1) or task.value.qsize()),
+    "array_above_the_compared_bytes": (lambda: np.zeros(MAX_COMPARED_BYTES), add_to_large_array),
+    "item_of_a_long_list": (lambda: [[] for _ in range(2000)], lambda task: task.value[7].append(1) or 1),
     "count": (itertools.count, advance_iterator),
     "cycle": (lambda: itertools.cycle([1, 2, 3]), advance_iterator),
     "generator": (lambda: (step for step in range(99)), advance_iterator),
@@ -190,21 +263,19 @@ REFUSED_CASES = {
     "iterator_in_list": (lambda: [itertools.count()], lambda task: next(task.value[0])),
     "bytearray": (bytearray, lambda task: task.value.append(1) or len(task.value)),
     "fraction": (fractions.Fraction, add_to_fraction),
-    "teacher": (lambda: nn.Linear(MAX_COPIED_BYTES, 1), add_to_teacher),
-    "optimizer": (lambda: torch.optim.Adam([torch.zeros(())]), step_optimizer),
     "ctypes": (ctypes.c_double, add_to_native_number),
     "hash": (hashlib.sha256, update_hash),
-    "library_file_method": (lambda: build_library_meter("FileMeter"), lambda task: task.value.add_one()),
-    "library_file_attribute": (lambda: build_library_meter("FileMeter"), read_total_through_alias),
-    "input_file": (lambda: io.BytesIO(bytes(range(99))), lambda task: task.value.read(1)[0]),
+    "input_file": (lambda: open(__file__, "rb"), lambda task: task.value.read(1)[0]),  # noqa: SIM115
 }
+CASES = RESTORED_CASES | REFUSED_CASES | GLOBAL_CASES
 
 
 class LateStateTask(ConfigurableTask):
     def __init__(self):
         super().__init__()
-        build_value, self.update_value = (RESTORED_CASES | REFUSED_CASES)[self.config["case"]]
+        build_value, self.update_value = CASES[self.config["case"]]
         self.value, self.step_count = build_value(), 0
+        self.transient_attributes = self.config.get("transient", ())
 
     def compute_loss(self, outputs, labels):
         self.step_count += 1
@@ -220,17 +291,17 @@ class SavedCounterTask(LateStateTask):
         self.value = itertools.count(state["position"])
 
 
-class SavedTeacherTask(LateStateTask):
+class SavedHelperTask(LateStateTask):
     def state_dict(self):
-        return self.value.state_dict()
+        return {"count": self.value.total}
 
     def load_state_dict(self, state):
-        self.value.load_state_dict(state)
+        self.value.total = state["count"]
 
 
 class LateScheduleTask(ConfigurableTask):
     def build_scheduler(self, optimizer, total_steps):
-        build_value, update_value = (RESTORED_CASES | REFUSED_CASES)[self.config["case"]]
+        build_value, update_value = CASES[self.config["case"]]
         owner = types.SimpleNamespace(value=build_value())
 
         def compute_factor(step):
@@ -250,33 +321,22 @@ class IncompleteTask(UnloadedTask):
         self.step_count = state["step_count"]
 
 
-class LineWriter:
-    def __init__(self, file):
-        self.file, self.line_count = file, 0
-
-    def write(self, line):
-        self.line_count += 1
-        self.file.write(line)
-
-
 LOG_CASES = {
     "file": (lambda file: file, lambda log, line: log.write(line + "\n")),
     "csv": (csv.writer, lambda log, line: log.writerow([line])),
-    "own_class": (LineWriter, lambda log, line: log.write(line + "\n")),
-    "dict": (lambda file: {"loss": file}, lambda log, line: log["loss"].write(line + "\n")),
     "handler": (logging.StreamHandler, lambda log, line: log.emit(logging.makeLogRecord({"msg": line}))),
 }
 
 
 class LoggingTask(ConfigurableTask):
-    step_count = 0
+    step_count, log = 0, None
 
     def __init__(self):
         super().__init__()
         self.build_log, self.write_line = LOG_CASES[self.config["case"]]
 
     def compute_loss(self, outputs, labels):
-        if self.step_count == 0 or self.step_count == self.config.get("rotation_step"):
+        if self.log is None or self.step_count == self.config.get("rotation_step"):
             self.log = self.build_log(open(self.config["log_path"], "a", buffering=1))  # noqa: SIM115
         self.step_count += 1
         self.write_line(self.log, f"step {self.step_count}")
@@ -287,7 +347,6 @@ class LibraryLogTask(ConfigurableTask):
     def __init__(self):
         super().__init__()
         self.meter = build_library_meter("FileMeter")
-        self.unused = build_library_meter("NativeMeter", "i")
 
     def write_log(self):
         return self.meter.log_value(self.meter.handle)
@@ -347,34 +406,72 @@ def test_state_is_restored(case):
 @pytest.mark.parametrize("case", REFUSED_CASES)
 def test_state_that_cannot_be_restored_is_refused_before_it_matters(case):
     run = start_run(IncompleteTask, case=case)
-    with pytest.raises(TrainerFailedError, match=r"the attribute 'value.* Task\.state_dict"):
+    with pytest.raises(TrainerFailedError, match=r"self\.(value|row).*a failover"):
         run.train_windows(WINDOW_LENGTHS)
     assert run.completed_steps < FIRST_STEP
 
 
-@pytest.mark.parametrize("case", ["closure", "library_object", "partial", "default_argument"])
-def test_state_in_the_closure_of_a_scheduler_is_restored(case):
-    assert_restored(LateScheduleTask, case=case)
+@pytest.mark.parametrize("name", GLOBAL_CASES)
+def test_changed_global_variable_is_refused_unless_it_is_transient(name):
+    with pytest.raises(TrainerFailedError, match=rf"{name}, .* add '{name}' to transient_attributes"):
+        start_run(LateStateTask, case=name).train_windows(WINDOW_LENGTHS)
+    assert_restored(LateStateTask, case=name, transient=[name])
 
 
-@pytest.mark.parametrize("case", ["count", "generator", "ctypes"])
+@pytest.mark.parametrize("case", RESETTABLE_CASES)
+def test_transient_attribute_carries_no_state(case):
+    assert_restored(LateStateTask, case=case, transient=["value"])
+
+
+def test_transient_iterator_is_refused():
+    with pytest.raises(TrainerFailedError, match="cannot be reset"):
+        start_run(LateStateTask, case="count", transient=["value"]).train_windows(WINDOW_LENGTHS)
+
+
+@pytest.mark.parametrize("names", ["value", ["meter.total"], ["training"]])
+def test_invalid_transient_attributes_are_refused(names):
+    with pytest.raises(TaskError, match="transient_attributes"):
+        start_run(LateStateTask, case="list", transient=names)
+
+
+@pytest.mark.parametrize("case", ["cache", "count", "slots"])
+def test_refusal_outlasts_a_restore(case):
+    run = start_run(LateStateTask, case=case)
+    for _ in range(2):
+        with pytest.raises(TrainerFailedError, match=r"self\.value"):
+            run.train_window(run.batches[:2])
+        run.restore_state()
+
+
+def test_unseeded_number_of_the_constructor_is_restored(monkeypatch):
+    monkeypatch.setitem(CASES, "draw", (draw_unseeded_number, lambda task: task.value))
+    run, values = start_run(LateStateTask, case="draw"), set()
+    for batch in run.batches[:3]:
+        values.add(run.trainer._engine.model.task.value)
+        run.train_window([batch])
+        fail_over(run)
+    assert len(values) == 1
+
+
+@pytest.mark.parametrize("case", ["closure", "library_object", "count", "generator", "ctypes"])
 def test_state_in_the_closure_of_a_scheduler_that_cannot_be_restored_is_refused(case):
     run = start_run(LateScheduleTask, case=case)
-    with pytest.raises(TrainerFailedError, match=r"the attribute 'scheduler.*value"):
+    with pytest.raises(TrainerFailedError, match=r"_scheduler.*value"):
         run.train_windows(WINDOW_LENGTHS)
     assert run.completed_steps < FIRST_STEP
 
 
-@pytest.mark.parametrize(("task_class", "case"), [(SavedCounterTask, "count"), (SavedTeacherTask, "teacher")])
+@pytest.mark.parametrize(("task_class", "case"), [(SavedCounterTask, "count"), (SavedHelperTask, "slots")])
 def test_state_dict_restores_what_would_be_refused(task_class, case):
     assert_restored(task_class, case=case)
 
 
-def test_extension_object_that_hides_its_state_is_refused_if_a_step_reads_it(monkeypatch):
+def test_extension_object_that_hides_its_state_is_refused_unless_it_is_declared(monkeypatch):
     case = (lambda: build_library_meter("NativeMeter", "i"), lambda task: task.value.size)
-    monkeypatch.setitem(REFUSED_CASES, "native", case)
-    with pytest.raises(TrainerFailedError, match=r"'value' is a NativeMeter .* not accessible"):
+    monkeypatch.setitem(CASES, "native", case)
+    with pytest.raises(TrainerFailedError, match=r"self\.value is an extension's object"):
         start_run(LateStateTask, case="native")
+    assert_restored(LateStateTask, case="native", transient=["value"])
 
 
 def test_library_log_may_change_and_have_constants_that_a_step_reads():

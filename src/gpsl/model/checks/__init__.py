@@ -1,1 +1,0 @@
-"""Finds the Python values that a Task's code can read, and detects changes of them."""
