@@ -184,7 +184,7 @@ class RunSettings(Table, frozen=True):
     weights_run_id: bytes = b""
     """The run of which the initial weights are an export, if the operator knows it."""
     has_stable_split: bool | msgspec.UnsetType = msgspec.UNSET
-    """Set for every new run. Without it, the run has the former rules of `gpsl.model.split_rules`."""
+    """Set for every new run. Only clients of 0.6.0 read it."""
     has_sample_seeds: bool | msgspec.UnsetType = msgspec.UNSET
     """Set for every new run. Without it, the samples of a chunk draw from one random state, in turn, and
     the clients' classes are not compared."""

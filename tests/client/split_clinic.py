@@ -20,7 +20,7 @@ class Clinic:
         self.load_datasets = load_datasets or (lambda: self.datasets)
         self.salt, self.summary, self.trained = b"secret", b"", set()
         self.run_index, self.is_evaluation, self.past_summaries = -1, False, {}
-        self.has_export_sources = self.has_stable_split = True
+        self.has_export_sources = True
         self.start_run()
 
     def start_run(self, has_initial_weights=False, is_evaluation=False, source_index=None):
@@ -42,7 +42,6 @@ class Clinic:
             load_validation_dataset=lambda _: self.load_datasets()[1],
         )._source
         source.engine.is_model_checked = True
-        source.engine.settings = replace(source.engine.settings, has_stable_split=self.has_stable_split)
         if self.is_evaluation:
             source_id = b"" if self.source_index is None else bytes([self.source_index] * 16)
             source.engine.settings = replace(

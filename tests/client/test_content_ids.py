@@ -8,7 +8,7 @@ from unittest.mock import Mock
 import msgspec
 import pytest
 import torch
-from torch.utils.data import default_collate
+from torch.utils.data import Subset, default_collate
 
 from gpsl import ClientContext, split_dataset
 from gpsl.client.datasets import fingerprints
@@ -140,27 +140,36 @@ def test_dataset_that_is_too_slow_to_hash_is_refused_with_the_remedy(tmp_path, m
     assert open_epoch(worker, 0).sample_count == 100_000
 
 
+@pytest.mark.parametrize("has_cycle", [False, True])
 @pytest.mark.parametrize("has_ids", [False, True])
-def test_dataset_that_opens_only_once_trains_and_validates(tmp_path, has_ids):
+@pytest.mark.parametrize("is_shared", [False, True])
+def test_dataset_that_opens_only_once_trains_and_validates(tmp_path, is_shared, has_ids, has_cycle):
     class Database(NumberedSamples):
-        def __init__(self, name, numbers):
+        def __init__(self, name):
             if name in open_databases:
                 raise RuntimeError(f"{name} is already open in this process")
-            super().__init__(numbers, has_ids)
-            open_databases[name], self.cycle = self, self
+            super().__init__(range(50), has_ids)
+            open_databases[name], self.cycle = self, has_cycle and self
+
+    def run_interleaved_validation(request):
+        next(job := ClientWorker.run_validation(worker, request))
+        numbers.extend(get_numbers(request_rows(worker, allocation, range(20, 40))))
+        return job
 
     open_databases = weakref.WeakValueDictionary()
     worker = start_worker(
         tmp_path,
         3,
-        load_dataset=lambda _: Augmented(Database("training", range(40)), 1),
-        load_validation_dataset=lambda _: Database("validation", range(100, 110)),
+        load_dataset=lambda _: Subset(Database("first"), range(40)),
+        load_validation_dataset=lambda _: Subset(Database("first" if is_shared else "second"), range(40, 50)),
     )
-    allocation = open_epoch(worker, 0)
-    for epoch in (1, 2):
-        previous, allocation = allocation, open_epoch(worker, epoch, allocation, [39])
-        assert sorted(get_numbers(request_rows(worker, previous, range(40)))) == list(range(40))
-        assert get_numbers(run_validation(worker)) == list(range(100, 110))
+    worker.run_validation, allocation = run_interleaved_validation, None
+    for epoch in range(2):
+        allocation = open_epoch(worker, epoch, allocation, [39] * epoch)
+        numbers = get_numbers(request_rows(worker, allocation, range(20)))
+        assert get_numbers(run_validation(worker)) == list(range(40, 50))
+        assert sorted(numbers) == list(range(40))
+    assert worker._source.is_exclusive == is_shared
 
 
 def test_evaluation_fails_if_an_inventory_shuffles_its_rows(tmp_path):

@@ -248,13 +248,10 @@ def test_second_directory_keeps_the_split_of_the_first(tmp_path, is_wrapped):
 
 
 @pytest.mark.parametrize("first_request", ["request_rows", "run_evaluation", "run_epoch"])
-def test_nested_parts_keep_their_former_offsets_through_a_state_loss(tmp_path, first_request):
+def test_nested_parts_keep_their_keys_through_a_state_loss(tmp_path, first_request):
     dataset = reduce(add, (create_part(index, False) for index in range(4)))
     clinic = Clinic(tmp_path)
-    clinic.has_stable_split = False
-    clinic.restart_client()
     expected = clinic.run_epoch(*split_dataset(dataset, 0.3, groups=range(len(dataset))))
-    clinic.has_stable_split = True
     clinic.replace_host()
     assert getattr(clinic, first_request)()
     assert clinic.run_epoch() == clinic.run_evaluation() == expected

@@ -261,7 +261,6 @@ def start_splitting_worker(directory):
         load_dataset=lambda _: load_split(directory)[0],
         load_validation_dataset=lambda _: load_split(directory)[1],
     )
-    worker._source.has_former_split = False
     return worker
 
 

@@ -108,9 +108,11 @@ def test_bad_sector_blocks_no_inventory(tmp_path, clock, has_validation):
 def test_io_error_omits_no_sample_from_the_listed_training_data(tmp_path, clock):
     dataset, source = FailingSamples(range(100)), start_worker(tmp_path)._source
     dataset.failing_rows = [41]
-    assert retry_request(clock, lambda: list_split(source, dataset, None)) is None
+    assert (
+        retry_request(clock, lambda: list_split(source, source.open_training_reader(dataset), None)) is None
+    )
     dataset.failing_rows = ()
-    assert len(list_split(source, dataset, None).training.keys) == 100
+    assert len(list_split(source, source.open_training_reader(dataset), None).training.keys) == 100
 
 
 @pytest.mark.parametrize("duration_s", [200, 1000])
@@ -120,12 +122,13 @@ def test_io_error_hides_no_copy_of_a_training_sample_from_validation(tmp_path, c
     worker = start_worker(
         tmp_path, load_dataset=lambda _: dataset, load_validation_dataset=lambda _: validation
     )
+    readers = worker._source.open_training_reader(dataset), worker._source.open_validation_reader()
     while clock.now < duration_s:
         with pytest.raises(DataError):
-            list_split(worker._source, dataset, validation)
+            list_split(worker._source, *readers)
         clock.now += 50
     dataset.failing_rows = ()
-    assert list_split(worker._source, dataset, validation).is_overlapping.nonzero()[0].tolist() == [0]
+    assert list_split(worker._source, *readers).is_overlapping.nonzero()[0].tolist() == [0]
 
 
 @pytest.mark.parametrize(

@@ -1,17 +1,14 @@
-"""`split_dataset` is stable and independent in nested calls, and a run keeps the rules that it began with."""
+"""`split_dataset` is stable and independent in nested calls."""
 
-import msgspec
 import pytest
 from torch.utils.data import ConcatDataset, Subset
 
 from gpsl import split_dataset
 from gpsl.client.datasets.dataset_layers import copy_wrappers
 from gpsl.client.validation.sample_keys import list_group_keys
-from gpsl.client.validation.split_store import SPLIT_HISTORIES_DIRECTORY_NAME
-from gpsl.model.split_rules import select_split_rules
+from gpsl.model.dataset_split import select_data_directory
 from gpsl.model.task import find_sample_ids
 from tests.client.split_clinic import Clinic
-from tests.client.test_evaluation_splits import evaluate_weights
 from tests.client.test_sample_identity import NumberedSamples
 from tests.client.test_validation_split import Augmented
 from tests.data.test_patients import load_images
@@ -66,7 +63,7 @@ def create_parts(root, directory_names, image_count):
 
 
 def list_validation_paths(root, parts):
-    with select_split_rules(False, data_directory=root):
+    with select_data_directory(root):
         _, validation = split_dataset(ConcatDataset(parts), 0.3)
     paths = [(part.directory / name).relative_to(root) for part in parts for name in part.sample_ids]
     return {paths[row] for row in validation.indices}
@@ -82,10 +79,16 @@ def test_image_keeps_its_side_through_new_parts_growth_and_another_mount(tmp_pat
     assert paths == {x for x in grown if int(x.stem) < image_count and x.parts[0] != "2025"}
 
 
+def list_rows_of_part_ids(dataset, fraction):
+    """Return the validation rows of 0.5.0, which hashed each id with the index of its part."""
+    flat_dataset = NumberedSamples(range(len(dataset)))
+    flat_dataset.sample_ids = find_sample_ids(dataset)
+    return split_dataset(flat_dataset, fraction)[1].indices
+
+
 def test_parts_with_equal_ids_have_the_fraction_and_the_former_split():
     dataset = ConcatDataset([NumberedSamples(range(25), True)] * 20)
-    with select_split_rules(is_former=True):
-        expected = split_dataset(dataset, 0.1)[1].indices
+    expected = list_rows_of_part_ids(dataset, 0.1)
     assert split_dataset(dataset, 0.1)[1].indices == expected and 30 < len(expected) < 70
 
 
@@ -103,7 +106,7 @@ def test_growth_of_parts_with_shared_ids_moves_no_sample(tmp_path, has_images, p
             return create_parts(tmp_path / "archive", [f"{index}/images"], count)[0]
         return NumberedSamples(range(count), True)
 
-    with select_split_rules(False, data_directory=tmp_path / "data"):
+    with select_data_directory(tmp_path / "data"):
         parts = [create_part(index, 3 + 7 * index % 40) for index in range(part_count)]
         grown = list_validation_samples([create_part(index, 60) for index in range(part_count + 1)])
         kept = {
@@ -118,8 +121,7 @@ def test_small_parts_with_equal_ids_have_the_former_split(part_count, suffix):
     part = NumberedSamples(range(2), True)
     part.sample_ids = [f"frontal{suffix}", f"lateral{suffix}"]
     dataset = ConcatDataset([part] * part_count)
-    with select_split_rules(is_former=True):
-        expected = split_dataset(dataset, 0.3)[1].indices
+    expected = list_rows_of_part_ids(dataset, 0.3)
     assert split_dataset(dataset, 0.3)[1].indices == expected != []
 
 
@@ -200,65 +202,6 @@ def test_part_that_is_inserted_before_many_others_moves_no_sample(first_number):
     assert {sample for sample in list_validation_samples(parts) if sample[0]} == expected
 
 
-def start_former_run(tmp_path):
-    """A client with the former rules serves a run that has `has_stable_split`."""
-    clinic = Clinic(tmp_path, split_parts)
-    clinic.has_stable_split = False
-    clinic.restart_client()
-    assert clinic.run_epoch() == FORMER_SPLIT
-    clinic.summary = msgspec.msgpack.encode(msgspec.msgpack.decode(clinic.summary)[:10])  # As in 0.5.0.
-    clinic.has_stable_split = True
-    return clinic
-
-
-@pytest.mark.parametrize("has_initial_weights", [False, True])
-@pytest.mark.parametrize("first_request", ["request_rows", "run_evaluation", "run_epoch"])
-def test_split_rules_survive_a_state_loss(tmp_path, first_request, has_initial_weights):
-    clinic = start_former_run(tmp_path)
-    if has_initial_weights:
-        clinic.start_run(has_initial_weights=True)
-        assert clinic.run_epoch() == FORMER_SPLIT
-    clinic.replace_host()
-    assert getattr(clinic, first_request)()
-    assert clinic.run_evaluation() == clinic.run_epoch() == FORMER_SPLIT
-
-
-def test_evaluation_after_a_state_loss_keeps_the_split_of_its_export(tmp_path):
-    clinic = start_former_run(tmp_path)
-    clinic.replace_host()
-    assert evaluate_weights(clinic, (), 0) == FORMER_SPLIT
-
-
-def test_run_from_initial_weights_keeps_only_the_part_indices(tmp_path):
-    clinic = start_former_run(tmp_path)
-    for _ in range(2):
-        clinic.start_run(has_initial_weights=True)
-        assert clinic.run_epoch() == FORMER_SPLIT
-        clinic.restart_client()
-        assert clinic.run_evaluation() == FORMER_SPLIT and not clinic.worker._source.has_former_split
-
-
-@pytest.mark.parametrize("former_component", ["leader", "client"])
-def test_run_and_the_evaluation_of_its_export_keep_a_former_split(tmp_path, former_component):
-    clinic = Clinic(tmp_path, split_parts)
-    clinic.has_stable_split = False
-    clinic.restart_client()
-    assert clinic.run_epoch() == FORMER_SPLIT
-    if former_component == "client":  # It has ignored the setting, and has written format 1.
-        (path,) = (clinic.state_directory / SPLIT_HISTORIES_DIRECTORY_NAME).iterdir()
-        stored = msgspec.msgpack.decode(path.read_bytes()) | {"format_version": 1}
-        del stored["has_former_split"]
-        path.write_bytes(msgspec.msgpack.encode(stored))
-        clinic.has_stable_split = True
-    for _ in range(2):
-        clinic.restart_client()
-        assert clinic.run_evaluation() == clinic.run_epoch() == FORMER_SPLIT
-    clinic.has_stable_split = True
-    assert evaluate_weights(clinic, (), 0) == FORMER_SPLIT
-    clinic.start_run()
-    assert clinic.run_epoch() == list_numbers(split_parts()[1]) != FORMER_SPLIT
-
-
 def test_first_part_keeps_the_split_of_the_former_rules():
     assert [n for n in list_numbers(split_parts()[1]) if n < 20] == [n for n in FORMER_SPLIT if n < 20]
 
@@ -270,19 +213,3 @@ def test_malformed_summary_admits_no_sample_until_the_next_run(tmp_path):
     assert clinic.run_epoch() == []
     clinic.start_run()
     assert clinic.run_epoch() == expected
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the rules apply only in the dataset methods")
-def test_former_run_keeps_a_split_that_the_constructor_has_made(tmp_path):
-    clinic, datasets = start_former_run(tmp_path), split_parts()
-    clinic.load_datasets = lambda: datasets
-    clinic.restart_client()
-    assert clinic.run_epoch() == FORMER_SPLIT
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the hash keeps the index of each part")
-def test_inserted_part_keeps_the_split_after_initial_weights_of_a_former_run():
-    parts = [NumberedSamples(range(start, start + 40), True) for start in (1000, 2000)]
-    with select_split_rules(False, has_indexed_parts=True):
-        expected = {(1, name) for _, name in list_validation_samples(parts[1:])}
-        assert {sample for sample in list_validation_samples(parts) if sample[0]} == expected

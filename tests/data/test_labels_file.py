@@ -152,6 +152,17 @@ def test_repeated_export_restarts_the_wait_only_if_it_lacks_other_rows(
     assert list_labels(dataset) == ([0] * 4 if removes_other_row else [None, 0, 0, 0])
 
 
+def test_file_that_was_renamed_while_the_client_was_idle_applies_to_its_next_request(
+    tmp_path, rows, monkeypatch
+):
+    dataset = ImageDataset(tmp_path, CLASSES)
+    write_labels(tmp_path / "labels.tmp", rows[1:])
+    subprocess.run(["mv", "labels.tmp", "labels.csv"], cwd=tmp_path, check=True)
+    dataset.get_labels_file().observe_rewrite()
+    monkeypatch.setattr(file_writes, "time", mock.Mock(monotonic=lambda: time.monotonic() + 35))
+    assert list_labels(dataset) == [None, 0, 0, 0]
+
+
 def test_file_of_this_process_is_read_at_once(tmp_path, rows, monkeypatch):
     monkeypatch.setattr(file_writes, "MIN_FILE_AGE_S", 600.0)
     ImageDataset(tmp_path, CLASSES)

@@ -15,7 +15,6 @@ from gpsl.client.validation.sample_keys import list_group_keys
 from gpsl.data import dicom_patients
 from gpsl.data.patients import ImagePatients, PatientColumn
 from gpsl.errors import ConfigurationError, TaskError
-from gpsl.model.split_rules import select_split_rules
 from gpsl.model.task import find_sample_ids
 from tests.data.test_dicom import PIXELS_12, encode_dicom
 from tests.data.test_image_dataset import load_dataset
@@ -120,8 +119,6 @@ def test_rounded_id_is_refused_except_in_a_former_run(tmp_path, cell):
     assert None not in load_images(tmp_path, exact_rows).sample_groups
     with pytest.raises(ConfigurationError, match=r"line 5: .* a spreadsheet has rounded"):
         load_images(tmp_path, [*exact_rows, ("d", cell)])
-    with select_split_rules(is_former=True):
-        assert None not in load_images(tmp_path, [*exact_rows, ("d", cell)]).sample_groups
 
 
 @pytest.mark.parametrize(
@@ -219,14 +216,6 @@ def test_dataset_whose_ids_are_filtered_keeps_their_patients(tmp_path):
     assert set.isdisjoint(*map(list_patients, split_dataset(dataset, 0.3)))
 
 
-def test_former_run_keeps_its_split_and_its_evaluations_know_the_patients(tmp_path):
-    with select_split_rules(is_former=True):
-        _, validation = split_dataset(dataset := load_dicom_files(tmp_path), 0.3)
-    assert dataset.sample_groups is None
-    assert validation.indices == split_dataset(dataset, 0.3, groups=[None] * 60)[1].indices
-    assert len(set(list_group_keys(validation))) == len(list_patients(validation)) < len(validation)
-
-
 @pytest.mark.parametrize("cell", ["", "ANONYMOUS"])
 def test_each_row_without_a_patient_has_that_of_its_dicom_file(tmp_path, cell):
     for name in "abc":
@@ -246,11 +235,10 @@ def test_client_reports_progress_before_it_has_read_all_headers(tmp_path, monkey
     monkeypatch.setattr(dicom_patients, "CHUNK_FILES", 10)
     dataset, source = load_dicom_files(tmp_path), DatasetSource(MagicMock(), Mock(), 0, on_load=Mock())
     monkeypatch.setattr(split_listing, "_list_samples", Mock(return_value=Mock(is_overlapping=())))
-    assert len(set(split_listing.list_split(source, dataset, None).training_groups)) == 20
+    assert len(set(split_listing.list_split(source, Mock(dataset=dataset), None).training_groups)) == 20
     assert source.on_load.call_count > len(dataset) // 10
 
 
-@pytest.mark.parametrize("is_former", [False, True])
 @pytest.mark.parametrize(
     "text",
     [
@@ -259,9 +247,8 @@ def test_client_reports_progress_before_it_has_read_all_headers(tmp_path, monkey
         "path,Edema,Participant\na,0,P2\na,0,P1",
     ],
 )
-def test_inferred_patient_column_may_repeat_or_disagree(tmp_path, text, is_former):
-    with select_split_rules(is_former):
-        assert load_dataset(tmp_path, text, ["Edema"]).list_patients() == ["p1"]
+def test_inferred_patient_column_may_repeat_or_disagree(tmp_path, text):
+    assert load_dataset(tmp_path, text, ["Edema"]).list_patients() == ["p1"]
 
 
 def test_word_in_an_ambiguous_column_is_no_patient(tmp_path):
@@ -273,8 +260,6 @@ def test_word_in_an_ambiguous_column_is_no_patient(tmp_path):
 def test_exact_id_with_an_exponent_equals_its_integer(tmp_path):
     rows = [("a", "1.25e+08"), ("b", 125000000)]
     assert load_images(tmp_path, rows).sample_groups == ["125000000"] * 2
-    with select_split_rules(is_former=True):
-        assert load_images(tmp_path, rows).sample_groups == ["1.25e+08", "125000000"]
 
 
 def test_placeholder_of_the_headers_is_recognized_among_all_rows(tmp_path, monkeypatch):

@@ -235,12 +235,17 @@ def test_accepted_shortfall_is_reported_in_every_later_epoch(cluster, task, over
 
 
 @pytest.mark.parametrize(
-    "change",
-    [{"data_seeds": {"0": 99}}, {"sample_counts": [100, *SAMPLE_COUNTS[1:]]}],
+    ("change", "problem"),
+    [
+        ({"data_seeds": {"0": 99}}, "differs from the sample list"),
+        ({"sample_counts": [100, *SAMPLE_COUNTS[1:]]}, "of its samples are unreadable"),
+    ],
     ids=["equal length", "other length"],
 )
 @pytest.mark.slow
-def test_client_that_restarts_with_other_data_is_not_used(expected, cluster, task, overrides, change):
+def test_client_that_restarts_with_other_data_is_not_used(
+    expected, cluster, task, overrides, change, problem
+):
     cluster.clock.allow_timeouts()
     cluster.start_run(task, pause_step=4, epochs=2, cluster=SHORT_TIMEOUT)
     overrides.write_content(change)
@@ -248,7 +253,7 @@ def test_client_that_restarts_with_other_data_is_not_used(expected, cluster, tas
     cluster.act_on_clients("start", [0])
     cluster.resume_run()
     status = cluster.wait_for_block()
-    assert "differs from the sample list" in status.leader.client_problems["0"]
+    assert problem in status.leader.client_problems["0"]
     assert (status.run.committed_steps, status.run.dropped_samples) == (4, 0)
     cluster.clock.allow_timeouts()
     overrides.write_content({})

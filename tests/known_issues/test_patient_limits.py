@@ -80,7 +80,7 @@ def test_corrected_patient_applies_to_task_ids_after_a_repeated_load(tmp_path):
     )
     open_epoch(worker, 0)
     assert count_rows_skipped_by_correction(clinic) == 3
-    worker._source.bind_load(0)()  # As after a corrected label.
+    worker._source.call_load_dataset(0, 0)  # As after a corrected label.
     assert clinic.count_validated_rows() == len(clinic.validation_paths) - 3
 
 

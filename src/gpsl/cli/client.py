@@ -227,8 +227,8 @@ def check_client(
         )
     datasets = DatasetSource(engine, ClientContext(bundle.identity.name, 0, data_dir), client_index or 0)
     with convert_task_errors("load_dataset"):
-        training_dataset = datasets.load_training_dataset(0)
-        training = DatasetScan.from_dataset(training_dataset, engine, max_samples)
+        training = DatasetScan.from_dataset(datasets.load_training_dataset(0), engine, max_samples)
+    datasets.track_reader(training.loader, is_validation=False)
     if layout := training.loader.layout:
         print_lines(
             f"Each sample sends {layout}: {layout.activation.row_bytes:,} bytes of activations "
@@ -241,12 +241,13 @@ def check_client(
     with PixelCollector() as training_images:
         problems += _scan_samples("training", training)
     with convert_task_errors("load_validation_dataset"):
-        dataset = datasets.load_validation_dataset()
-        validation = None if dataset is None else DatasetScan.from_dataset(dataset, engine, max_samples)
+        reader = datasets.open_validation_reader()
+        validation = reader and DatasetScan.from_dataset(reader.dataset, engine, max_samples)
     if validation:
+        datasets.track_reader(validation.loader, is_validation=True)
         problems += _scan_samples("validation", validation, training_images)
         with convert_task_errors("comparing the validation and training datasets"):
-            listing = list_split(datasets, training_dataset, dataset)
+            listing = list_split(datasets, training.loader, validation.loader)
         problems += validation.describe_overlap(listing)
         if layout and (other := validation.loader.layout) and other != layout:
             if not layout.accepts_validation_layout(other):

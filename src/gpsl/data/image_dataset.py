@@ -96,11 +96,6 @@ class ImageDataset(Dataset[tuple[torch.Tensor, torch.Tensor]]):
         """
         return self._patients.list_groups() if self._patients else None
 
-    @property
-    def omits_patients(self) -> bool:
-        """Return whether `sample_groups` omits the patients, so that a run of 0.5.0 keeps its split."""
-        return bool(self._patients and self._patients.is_omitted)
-
     def list_patients(self) -> list[str | None] | None:
         """Return the patient of each of the present `sample_ids`, which a Task may have filtered."""
         patient_by_path = self._patients.patient_by_path if self._patients else {}

@@ -206,9 +206,10 @@ class LabelsFile:
         self._apply_pending_table()
 
     def observe_rewrite(self) -> None:
-        """Start the wait for a file that was changed in place, before later appends hide that time."""
+        """Start the wait for a changed file now, so that it has ended by an idle client's next request."""
+        get_write_monitor(self._path).measure_age_s()
         current, former = read_version(self._path), self._read_version
-        if current and former and current.inode == former.inode:
+        if current and former and current.inode == former.inode:  # Later appends would hide its time.
             self._read_new_version()
 
     def _read_new_version(self) -> None:

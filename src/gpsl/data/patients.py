@@ -15,12 +15,11 @@ from gpsl.data.csv_table import fold_column_name
 from gpsl.data.dicom_patients import read_dicom_patients
 from gpsl.errors import ConfigurationError
 from gpsl.model.sample_groups import Groups, normalize_group
-from gpsl.model.split_rules import has_former_split_rules
 
 logger = logging.getLogger(__name__)
 
 PATIENT_COLUMN = ("patient_id", "subject_id", "patient", "mrn")
-"""The preferred names. 0.5.0 knows no others."""
+"""The preferred names."""
 MIN_PLACEHOLDER_IMAGES = 50
 """A value on this many images, and on over half of a file's, is a placeholder."""
 MIN_PLACEHOLDER_RATIO = 10
@@ -73,18 +72,12 @@ class ImagePatients:
         self, directory: Path, paths: list[str], cells: Groups | None, column: PatientColumn
     ) -> None:
         self._directory, self._paths, self._cells, self._column = directory, list(paths), cells, column
-        self._is_former = has_former_split_rules()
         if cells is not None:
             self._check_cells(cells)
-        has_former_column = column.is_required or column.name in PATIENT_COLUMN
-        self.is_omitted = self._is_former and not has_former_column
-        """Whether `list_groups` omits the patients, because 0.5.0 did not recognize them."""
 
     def list_groups(self) -> Groups | None:
         """Return the groups for a split, in the order of `paths`."""
-        if not self._is_former:
-            return list(self.patient_by_path.values()) or None
-        return None if self.is_omitted or self._cells is None else _remove_majority(self._cells)
+        return list(self.patient_by_path.values()) or None
 
     @functools.cached_property
     def patient_by_path(self) -> dict[str, str | None]:
@@ -136,9 +129,7 @@ class ImagePatients:
                 f"{self._name_cell(min(lines))} has {len(lines)} patient ids that a spreadsheet has "
                 f"rounded, such as {min(rounded).upper()}; export the original ids as text"
             )
-            if not self._is_former:
-                raise ConfigurationError(message)
-            logger.warning("%s", message)
+            raise ConfigurationError(message)
         if self._column.is_required and (
             lines := self._list_lines([x is None for x in _remove_majority(cells)])
         ):
@@ -184,12 +175,7 @@ def parse_patient_cell(text: str, inferred_name: str | None) -> str | None:
     if inferred_name and inferred_name.casefold() in _AMBIGUOUS_COLUMNS and not re.search(r"\d", text):
         return None
     match = _EXPONENT_NUMBER.fullmatch(text)  # R writes `1.25e+08` exactly. A spreadsheet writes `E`.
-    if (
-        match
-        and float(match[2]) < _MIN_ROUNDED_EXPONENT
-        and _is_rounded(text)
-        and not has_former_split_rules()
-    ):
+    if match and float(match[2]) < _MIN_ROUNDED_EXPONENT and _is_rounded(text):
         text = format(decimal.Decimal(text.replace(",", ".")), "f")
     return normalize_group(text)
 

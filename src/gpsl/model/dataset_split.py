@@ -1,9 +1,10 @@
 """A validation split that keeps each patient on one side, and stays the same when a client's data grows."""
 
+import contextlib
 import hashlib
 import logging
 import os
-from collections.abc import Iterable, Sequence, Sized
+from collections.abc import Iterable, Iterator, Sequence, Sized
 from pathlib import Path
 from typing import Any, TypeVar, cast
 
@@ -17,12 +18,25 @@ from gpsl.model.sample_groups import (
     read_sample_groups,
     read_split_groups,
 )
-from gpsl.model.split_rules import get_split_rules
 from gpsl.model.task import find_sample_ids
 
 logger = logging.getLogger(__name__)
 
 SampleT = TypeVar("SampleT")
+
+_data_directory: Path | None = None
+"""This variable is global, because a Task may load on many threads."""
+
+
+@contextlib.contextmanager
+def select_data_directory(data_directory: Path | None) -> Iterator[None]:
+    """Make `split_dataset` identify each `ImageDataset` part by its path within `data_directory`."""
+    global _data_directory
+    previous, _data_directory = _data_directory, data_directory
+    try:
+        yield
+    finally:
+        _data_directory = previous
 
 
 def split_dataset(
@@ -37,16 +51,12 @@ def split_dataset(
     if not 0 <= validation_fraction <= 1:
         raise TaskError(f"split_dataset: validation_fraction must be from 0 to 1, not {validation_fraction}")
     sample_count = len(cast(Sized, dataset))
-    is_former, has_indexed_parts, data_directory = get_split_rules()
     if groups is None:
-        group_keys = find_groups(dataset, read_sample_groups if is_former else _read_default_groups)
+        group_keys = find_groups(dataset, _read_default_groups)
     else:
         group_keys = normalize_groups(groups, sample_count, "split_dataset: groups")
-    if has_indexed_parts or (group_keys and all(group_keys)):
-        sample_ids = find_sample_ids(dataset)
-    else:
-        sample_ids = _find_stable_ids(dataset, data_directory)
-    split_count = 0 if is_former else _count_splits(dataset, set())
+    sample_ids = None if group_keys and all(group_keys) else _find_stable_ids(dataset, _data_directory)
+    split_count = _count_splits(dataset, set())
     salt = split_count.to_bytes(hashlib.blake2b.SALT_SIZE)  # Zeros are the default.
     rows: tuple[list[int], list[int]] = [], []
     for row, sample_key in enumerate(range(sample_count) if sample_ids is None else sample_ids):

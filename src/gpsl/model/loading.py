@@ -22,7 +22,6 @@ from gpsl.model.determinism import (
 from gpsl.model.package_imports import has_package_directory
 from gpsl.model.private_generators import PrivateGenerators
 from gpsl.model.randomness import seed_generators
-from gpsl.model.split_rules import select_split_rules
 from gpsl.model.splitting.model_part import list_aliases, list_model_parts
 from gpsl.model.task import Task
 from gpsl.model.task_modules import TASK_MODULES
@@ -85,8 +84,7 @@ def load_task(settings: RunSettings) -> Task:
         task = task_class.__new__(task_class)
         task.config, task.training_settings = decode_task_value(settings.task), settings.training
         task._run_settings = settings
-        with select_split_rules(is_former=not settings.has_stable_split):
-            task.__init__()  # type: ignore[misc]
+        task.__init__()  # type: ignore[misc]
     return task
 
 

@@ -41,11 +41,6 @@ def read_sample_groups(dataset: Any) -> Groups | None:
     return normalize_groups(groups, len(dataset), f"{type(dataset).__name__}.sample_groups")
 
 
-def read_omitted_groups(dataset: Any) -> Groups | None:
-    """Return the patients that an `ImageDataset` omits from `sample_groups`, to keep a former split."""
-    return dataset.list_patients() if getattr(dataset, "omits_patients", False) is True else None
-
-
 def read_split_groups(dataset: Any) -> Groups | None:
     """Return the `groups` argument of the `split_dataset` call that has returned `dataset`."""
     if not has_split_groups(dataset) or len(dataset.base_groups) != len(dataset.dataset):

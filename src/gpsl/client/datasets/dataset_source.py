@@ -1,12 +1,18 @@
-"""Calls the Task's dataset methods from a reproducible random state, for training and for `--check`."""
+"""Calls the Task's dataset methods from a reproducible random state, for training and for `--check`.
+
+A database may open only once in a process. So a client releases its training dataset before each
+`load_dataset` call. After a failed call it releases that method's dataset, and then both, and repeats the
+call. If only that succeeds, the two share a database, and from then on at most one of them is open.
+"""
 
 import asyncio
 import contextlib
 import dataclasses
 import gc
 import time
+import weakref
 from collections.abc import Callable, Iterator, Sequence
-from typing import Any, TypeVar
+from typing import Any, TypeVar, cast
 
 import numpy as np
 from torch.utils.data import Dataset
@@ -19,12 +25,15 @@ from gpsl.data.dicom_patients import track_header_reads
 from gpsl.data.labels_file import LabelsFile, track_labels_files
 from gpsl.errors import GpslError
 from gpsl.heap import map_large_allocations
+from gpsl.model.dataset_split import select_data_directory
 from gpsl.model.randomness import encode_generator_states, seed_generators
-from gpsl.model.split_rules import select_split_rules
 from gpsl.model.task import ClientContext, Task
 from gpsl.sampling.draws import Array
 
 T = TypeVar("T")
+
+MAX_CLIENTS_FOR_RETRY = 16
+"""With more simulated clients in a process, a failed call is not worth two garbage collections for each."""
 
 
 @dataclasses.dataclass
@@ -36,10 +45,6 @@ class DatasetSource:
     """Whether the validation set depends on the random state, which every epoch must then repeat."""
     on_load: Callable[[float], None] | None = None
     """Receives the duration in seconds of each call of a dataset method that returns."""
-    has_former_split: bool = False
-    """Whether the client keeps a split of 0.5.0, even if a later release has started the run."""
-    has_indexed_parts: bool = False
-    """See `SplitRules`. A run inherits it with its initial weights."""
     interruptions: Interruptions = dataclasses.field(default_factory=lambda: Interruptions(lambda: True))
     release_dataset: Callable[[], None] = lambda: None
     """The holder of the last training dataset drops it in this function, before each `load_dataset` call."""
@@ -47,6 +52,13 @@ class DatasetSource:
     """Those that the last `load_dataset` call has opened."""
     last_labeled_load: tuple[Dataset[Any], list[LabelsFile]] | None = None
     """The result and the `labels_files` of the last successful `load_dataset` call that has opened any."""
+    is_exclusive: bool = False
+    """Whether each of the two datasets opens only while the other is released."""
+    _readers: weakref.WeakKeyDictionary[RowReader, bool] = dataclasses.field(
+        default_factory=weakref.WeakKeyDictionary
+    )
+    """The readers of `track_reader`, each with its `is_validation`."""
+    _last_seed_epoch: int = 0
     _fingerprints: dict[bool, Array] = dataclasses.field(default_factory=dict)
     """The last result of `hash_dataset`, by its `is_validation`."""
     _is_validation_random: bool = False
@@ -60,7 +72,6 @@ class DatasetSource:
 
     def __post_init__(self) -> None:
         self.engine.client_indices.add(self.client_index)
-        self.has_former_split |= not self.engine.settings.has_stable_split
 
     @property
     def has_validation(self) -> bool:
@@ -71,11 +82,6 @@ class DatasetSource:
     def has_stored_split(self) -> bool:
         """Whether `load_dataset` stores a random split. Only the load of an epoch above 0 detects that."""
         return self.is_split_random and not self._is_validation_random
-
-    @property
-    def has_shared_task(self) -> bool:
-        """Whether other simulated clients call the same instance of the Task."""
-        return len(self.engine.client_indices) > 1
 
     @property
     def call_count(self) -> int:
@@ -97,16 +103,14 @@ class DatasetSource:
         seed_epoch = self.get_seed_epoch(epoch)
         dataset, is_random = self.call_load_dataset(epoch, seed_epoch)
         self._deterministic_epoch = None if is_random else epoch
-        if (
-            seed_epoch
-            and is_random
-            and signature
-            and self._hash_validation_dataset() not in (None, signature)
-        ):
-            self.is_split_random = True
-            del dataset
-            dataset, _ = self.call_load_dataset(epoch, 0)
-        return dataset
+        if not (seed_epoch and is_random and signature):
+            return dataset
+        reader = self.open_training_reader(dataset)
+        del dataset
+        if self._hash_validation_dataset() in (None, signature):
+            return cast(Dataset[Any], reader.dataset)
+        self.is_split_random = True
+        return self.call_load_dataset(epoch, 0)[0]
 
     def has_random_order(self, epoch: int) -> bool:
         """Return whether loading `epoch` from another epoch's random state may give another order."""
@@ -128,23 +132,58 @@ class DatasetSource:
 
     def load_validation_dataset(self) -> Dataset[Any] | None:
         self.restore_task_datasets()
-        return self._retry_after_collection(self._call_load_validation_dataset)
+        return self._call_with_retries(self._call_load_validation_dataset, is_validation=True)
 
     def call_load_dataset(self, epoch: int, seed_epoch: int) -> tuple[Dataset[Any], bool]:
         """Return the dataset, and whether loading it drew random numbers."""
-        self.release_dataset()
-        return self._retry_after_collection(lambda: self._call_load_dataset(epoch, seed_epoch))
+        self._release_datasets(is_validation=False)
+        self._last_seed_epoch = seed_epoch
+        return self._call_with_retries(
+            lambda: self._call_load_dataset(epoch, seed_epoch), is_validation=False
+        )
 
-    def _retry_after_collection(self, call: Callable[[], T]) -> T:
-        """A reference cycle may keep a released dataset's database open, which the Task must open again."""
-        has_loaded = self.call_count > 0
-        try:
-            return call()
-        except Exception as error:
-            if isinstance(error, GpslError | OSError) or self.has_shared_task or not has_loaded:
-                raise
-        gc.collect()
-        return call()
+    def open_training_reader(self, dataset: Dataset[Any]) -> RowReader:
+        """`dataset` is the result of the last `load_dataset` call."""
+        return self.track_reader(RowReader(dataset, self.engine), is_validation=False)
+
+    def open_validation_reader(self) -> RowReader | None:
+        dataset = self.load_validation_dataset()
+        return (
+            None
+            if dataset is None
+            else self.track_reader(RowReader(dataset, self.engine), is_validation=True)
+        )
+
+    def track_reader(self, reader: RowReader, is_validation: bool) -> RowReader:
+        """Let a later call of a dataset method release the dataset of `reader`, which then opens it again."""
+        epochs = self.engine.last_loaded_epoch or 0, self._last_seed_epoch
+        reader.reopen_dataset = (
+            self.load_validation_dataset if is_validation else lambda: self.call_load_dataset(*epochs)[0]
+        )
+        reader.on_load, self._readers[reader] = self.on_load, is_validation
+        return reader
+
+    def _release_datasets(self, is_validation: bool) -> None:
+        if not is_validation:
+            self.release_dataset()
+        for reader in [reader for reader, side in self._readers.items() if side == is_validation]:
+            reader.release_dataset()
+
+    def _call_with_retries(self, call: Callable[[], T], is_validation: bool) -> T:
+        may_retry = self.call_count > 0 and len(self.engine.client_indices) <= MAX_CLIENTS_FOR_RETRY
+        for side in (True, False) if self.is_exclusive else ():
+            self._release_datasets(side)
+        for released_side in (is_validation, not is_validation) if may_retry else ():
+            try:
+                return call()
+            except Exception as error:
+                if isinstance(error, GpslError | OSError):
+                    raise
+            self._release_datasets(released_side)
+            gc.collect()  # A reference cycle may keep a released dataset alive.
+        result = call()
+        self.is_exclusive |= may_retry
+        return result
 
     def _call_load_dataset(self, epoch: int, seed_epoch: int) -> tuple[Dataset[Any], bool]:
         task, initial_states = self.engine.task, self._seed_construction(seed_epoch)
@@ -153,7 +192,7 @@ class DatasetSource:
         self.engine.load_count += 1
         with (
             self.report_duration(),
-            select_split_rules(self.has_former_split, self.has_indexed_parts, self.context.data_dir),
+            select_data_directory(self.context.data_dir),
             track_labels_files() as self.labels_files,
             self.engine.forbid_weight_changes("load_dataset"),
             self.engine.server_values.forbid_changes("load_dataset"),
@@ -174,7 +213,7 @@ class DatasetSource:
         try:
             with (
                 self.report_duration(),
-                select_split_rules(self.has_former_split, self.has_indexed_parts, self.context.data_dir),
+                select_data_directory(self.context.data_dir),
                 self.engine.server_values.forbid_changes("load_validation_dataset"),
                 map_large_allocations(),
             ):
@@ -224,16 +263,16 @@ class DatasetSource:
             self.engine.task_generators.seed_paths(self.engine.unseeded_generator_paths, *keys)
         return self._encode_states()
 
-    def try_load_validation_dataset(self) -> Dataset[Any] | None:
+    def try_load_validation_dataset(self) -> None:
         with contextlib.suppress(Exception):  # An evaluation reports the error, and training continues.
-            return self.load_validation_dataset() if self.has_validation else None
-        return None
+            if self.has_validation and not self.is_exclusive:
+                self.load_validation_dataset()
 
     def _hash_validation_dataset(self) -> tuple[int, bytes] | None:
-        if (dataset := self.try_load_validation_dataset()) is None:
-            return None
-        reader = RowReader(dataset, self.engine)
-        return reader.row_count, compute_signature(reader).tobytes()
+        with contextlib.suppress(Exception):  # An evaluation reports the error, and training continues.
+            if self.has_validation and (reader := self.open_validation_reader()):
+                return reader.row_count, compute_signature(reader).tobytes()
+        return None
 
     def _encode_states(self) -> bytes:
         return encode_generator_states() + self.engine.task_generators.encode_states()

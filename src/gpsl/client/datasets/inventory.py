@@ -14,7 +14,6 @@ from gpsl.client.datasets.manifest import (
     translate_tail,
 )
 from gpsl.client.datasets.open_epochs import EpochData, OpenEpochs
-from gpsl.client.datasets.row_reader import RowReader
 from gpsl.client.datasets.sample_list import SampleListChangedError
 from gpsl.client.datasets.sample_loader import MIN_ROWS_FOR_OUTAGE
 from gpsl.client.former_runs import check_former_split
@@ -37,7 +36,6 @@ class InventoryTaker:
         """`next_window` is the first uncommitted one, which the boundary step normally gets."""
         epochs, previous = self._epochs, request.previous_allocation
         seed, client = self._source.engine.training.get_order_seed(), self._source.client_index
-        epochs.splits.apply_ledger_rules(request.split_context)
         if request.split_context.epoch:  # The opening of that epoch may not have committed yet.
             epochs.set_training_epoch(request.split_context.epoch - 1)
         former, former_tail = self._read_tail(request, next_window)
@@ -111,17 +109,14 @@ class InventoryTaker:
         If the inputs and a random order both depend on the epoch, no content id recurs. The new epoch's load
         from the previous one's random state then has the new inputs in the former order.
         """
-        manifest = data.current_list.manifest
+        source, manifest = self._source, data.current_list.manifest
         indices = translate_tail(former.manifest, manifest, tail)
-        is_shuffled = tail and len(data.listing.content_rows) and self._source.has_random_order(data.epoch)
+        is_shuffled = tail and len(data.listing.content_rows) and source.has_random_order(data.epoch)
         if not (is_shuffled and is_replaced(former.manifest, match_samples(former.manifest, manifest))):
             return indices
         with convert_task_errors("load_dataset"):
-            reader = RowReader(
-                self._source.call_load_dataset(data.epoch, data.epoch - 1)[0], self._source.engine
-            )
+            reader = source.open_training_reader(source.call_load_dataset(data.epoch, data.epoch - 1)[0])
         fingerprints = compute_fingerprints(reader, former.get_rows(np.array(tail)))
-        reader.release_dataset()
         self._epochs.select_epoch(data)
         matches = match_samples(Manifest(len(tail), None, *fingerprints.T), manifest).tolist()
         return indices if MISSING in matches else matches

@@ -81,7 +81,7 @@ def match_samples(former: Manifest, current: Manifest) -> Array:
     """Return the index in `current` of each sample of `former`, or `MISSING`."""
     if former.keys is not None and current.keys is not None:
         return _match_keys(former, current)
-    if former.ids is not None and current.ids is not None:
+    if former.ids is not None and current.ids is not None and former.ids != current.ids:
         index_by_id = {sample_id: index for index, sample_id in enumerate(current.ids)}
         return np.array([index_by_id.get(sample_id, MISSING) for sample_id in former.ids], np.int64)
     indices = np.arange(former.sample_count)

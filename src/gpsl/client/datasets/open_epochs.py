@@ -213,14 +213,6 @@ class OpenEpochs:
 
     def open_allocation(self, allocation: Allocation) -> EpochData:
         """Return the data of `allocation`, which is not necessarily selected."""
-        try:
-            return self._open_with_present_rules(allocation)
-        except SampleListChangedError:
-            if not self.splits.try_former_rules(lambda: self._open_with_present_rules(allocation)):
-                raise
-        return self.data_by_epoch[allocation.epoch]
-
-    def _open_with_present_rules(self, allocation: Allocation) -> EpochData:
         epoch = allocation.epoch
         if (data := self.data_by_epoch.get(epoch)) and data.allocation == allocation:
             return data
@@ -279,7 +271,8 @@ class OpenEpochs:
     def list_split(self, data: EpochData) -> SplitListing:
         """List the selected `data` beside the validation dataset. Afterwards it must be selected again."""
         is_complete = len(data.listing.content_rows) == data.loader.row_count
-        return self.splits.list_split(data.loader.dataset, data.listing.fingerprints if is_complete else None)
+        reader = self.source.open_training_reader(data.loader.dataset)
+        return self.splits.list_split(reader, data.listing.fingerprints if is_complete else None)
 
     def _open_dataset(self, data: EpochData) -> None:
         """An open epoch keeps the last valid rows of a labels file that has become invalid."""
@@ -292,8 +285,10 @@ class OpenEpochs:
                 dataset, _ = source.call_load_dataset(data.epoch, data.seed_epoch)
             if errors and not _has_only_images(dataset):
                 raise errors[0]  # The Task's own dataset class may have read the invalid file too.
-            source.try_load_validation_dataset()  # That call may change `dataset`, so it always follows.
-            data.loader = SampleLoader(dataset, source.engine)
+            reader = source.open_training_reader(dataset)
+            del dataset
+            source.try_load_validation_dataset()  # That call may change the dataset, so it always follows.
+            data.loader = SampleLoader(reader.dataset, source.engine)
         source.engine.server_values.check_violation()
         data.loader.on_load, data.needs_load, data.call_count = source.on_load, False, -1
         self._loaded, self._labels_files, self._correction_count = data, source.labels_files, 0

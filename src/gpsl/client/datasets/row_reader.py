@@ -46,7 +46,9 @@ class RowReader:
             raise TaskError(f"the Task returned a {type(dataset).__name__}, not a dataset with a length")
         self.row_count = len(dataset)
         self.engine = engine
-        self.dataset: Any = dataset
+        self._dataset: Any = dataset
+        self.reopen_dataset: Callable[[], object] = tuple
+        """The first use of a released dataset calls this function. By default, every load then fails."""
         self.on_load: Callable[[float], None] | None = None
         """Receives the duration in seconds of each sample load of a check or a search."""
         base_timeout_s = max(engine.departure_timeout_s, MIN_BASE_TIMEOUT_S)
@@ -64,6 +66,17 @@ class RowReader:
             self._run_job, lambda: (engine.load_count, count_table_updates())
         )
         self._parallel_loads.max_process_count = engine.loader_process_count
+
+    @property
+    def dataset(self) -> Any:
+        if self._dataset is None:
+            self.dataset = self.reopen_dataset()
+        return self._dataset
+
+    @dataset.setter
+    def dataset(self, dataset: Any) -> None:
+        self._generators = PrivateGenerators(dataset) if self._dataset is None else self._generators
+        self._dataset = dataset
 
     @property
     def has_processes(self) -> bool:
@@ -84,10 +97,11 @@ class RowReader:
             raise LookupError("the sample is no longer in the dataset")
         if check_interruption := INTERRUPTION_CHECK.get():
             check_interruption()
+        dataset = self.dataset  # A call of the Task must not count as a part of the load.
         try:
             with self.engine.server_values.watch_sample_load():
                 self.engine.on_progress()
-                batch = self._load_batch(rows, keys)
+                batch = self._load_batch(dataset, rows, keys)
                 self.engine.on_progress()
         except (SystemExit, asyncio.CancelledError) as error:
             raise convert_base_exception(error) from error
@@ -102,9 +116,13 @@ class RowReader:
         self._parallel_loads.stop_processes()
 
     def release_dataset(self) -> None:
-        """Drop the dataset, so that it can close its files. Every later load fails."""
+        """Drop the dataset, so that it can close its files."""
         self.stop_processes()
-        self.dataset, self._generators, self._parallel_loads.max_process_count = (), PrivateGenerators(()), 0
+        self._dataset, self._generators, self._parallel_loads.max_process_count = (
+            None,
+            PrivateGenerators(()),
+            0,
+        )
 
     def encode_random_states(self) -> bytes:
         """Return a value that changes with each random number that the dataset draws."""
@@ -129,8 +147,8 @@ class RowReader:
             return [Job(tuple(rows.tolist()), keys)]
         return [Job((row,), _get_sample_keys(keys, offset)) for offset, row in enumerate(rows.tolist())]
 
-    def _load_batch(self, rows: Array, keys: Keys) -> Any:
-        dataset, self._last_load_has_drawn = self.dataset, None
+    def _load_batch(self, dataset: Any, rows: Array, keys: Keys) -> Any:
+        self._last_load_has_drawn = None
         if (
             type(dataset) is TensorDataset
             and not self._has_load_batch

@@ -41,7 +41,10 @@ class DatasetListing:
         if ids is not None:
             order = sorted(range(len(ids)), key=ids.__getitem__)
             self._ids, self._order = [ids[row] for row in order], np.array(order, np.int64)
-        self._keys = _list_declared_keys(reader.dataset, ids, data_directory)
+        dataset = reader.dataset
+        has_own_ids = sample_ids is not None and sample_ids is getattr(dataset, "sample_ids", None)
+        is_declared = has_own_ids or getattr(dataset, "has_fixed_order", False)
+        self._keys = None if is_declared else _list_declared_keys(dataset, ids, data_directory)
         self.content_rows = _NO_ROWS if self._keys is None else np.flatnonzero(self._keys == 0)
         """The rows that have content ids."""
         self.fingerprints = np.zeros((0, 2), "<u8")
@@ -117,10 +120,8 @@ def _list_part_ids(part: Any, part_rows: Array) -> list[str] | None:
 def _list_declared_keys(dataset: Any, ids: list[str] | None, data_directory: Path | None) -> Array | None:
     """Return the key of each row, or 0 if that row needs a content id.
 
-    Return None if `ids`, or without them the indices, identify the samples by themselves.
+    Return None if `ids` identify the samples by themselves.
     """
-    if getattr(dataset, "has_fixed_order", False):
-        return None
     default_ids = find_sample_ids(dataset)
     if ids != (None if default_ids is None else list(map(str, default_ids))):
         return np.zeros(len(dataset), "<u8") if ids is None else None

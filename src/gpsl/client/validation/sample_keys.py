@@ -17,7 +17,6 @@ from gpsl.client.datasets.sample_ids import hash_texts
 from gpsl.model.sample_groups import (
     Groups,
     find_groups,
-    read_omitted_groups,
     read_sample_groups,
     read_split_groups,
 )
@@ -109,10 +108,7 @@ def describe_row(dataset: Any, row: int) -> str:
 def list_group_keys(dataset: Any) -> Array:
     """Return the key of each row's group, or 0 if it has none. A dataset's own group precedes a split's."""
     keys = list_keys_of_groups(dataset, read_sample_groups)
-    for read_groups in (read_omitted_groups, read_split_groups):
-        if not keys.all():
-            keys = np.where(keys != 0, keys, list_keys_of_groups(dataset, read_groups))
-    return keys
+    return keys if keys.all() else np.where(keys != 0, keys, list_keys_of_groups(dataset, read_split_groups))
 
 
 def list_keys_of_groups(dataset: Any, read_groups: Callable[[Any], Groups | None]) -> Array:

@@ -15,7 +15,6 @@ import os
 from typing import Any, Literal
 
 import numpy as np
-from torch.utils.data import Dataset
 
 from gpsl.client.datasets.dataset_source import DatasetSource
 from gpsl.client.datasets.fingerprints import (
@@ -93,16 +92,17 @@ class SplitListing:
 
 def list_split(
     source: DatasetSource,
-    training: Dataset[Any],
-    validation: Dataset[Any] | None,
+    training: RowReader,
+    validation: RowReader | None,
     previous_kind: KeyKind | None = None,
     training_fingerprints: Array | None = None,
 ) -> SplitListing:
     """`previous_kind` is that of the last listing with validation samples. An empty dataset keeps it.
 
-    `training_fingerprints` saves a pass over `training`.
+    `training_fingerprints` saves a pass over `training`. No variable here holds a reader's dataset, because
+    each of the two may open only while the other is released.
     """
-    if contains_held_out_dataset(training):
+    if contains_held_out_dataset(training.dataset):
         raise TaskError(
             "load_dataset returns samples of a dataset with is_held_out = True; set that attribute only on "
             "a validation dataset that training does not read"
@@ -110,22 +110,22 @@ def list_split(
     listing = _list_samples(source, training, validation, previous_kind, training_fingerprints)
     with source.report_duration():
         listing.patient_digests = hash_loaded_patients(source.labels_files)
-        listing.training_groups = list_group_keys(training)  # A later evaluation needs those of removed rows.
-        if len(listing.is_overlapping):
-            listing.validation_groups = list_group_keys(validation)
+        listing.training_groups = list_group_keys(
+            training.dataset
+        )  # A later evaluation needs those of removed rows.
+        if validation and len(listing.is_overlapping):
+            listing.validation_groups = list_group_keys(validation.dataset)
             listing.is_overlapping |= listing.find_shared_groups(listing.training_groups)
     return listing
 
 
 def _list_samples(
     source: DatasetSource,
-    training: Dataset[Any],
-    validation: Dataset[Any] | None,
+    training_reader: RowReader,
+    reader: RowReader | None,
     previous_kind: KeyKind | None,
     training_fingerprints: Array | None,
 ) -> SplitListing:
-    training_reader = open_reader(source, training)
-    reader = None if validation is None else open_reader(source, validation)
     reader = reader if reader and reader.row_count else None
     row_count, kind = (reader.row_count, None) if reader else (0, previous_kind)
     is_training_empty = not training_reader.row_count
@@ -135,28 +135,32 @@ def _list_samples(
     listing = SplitListing(
         "declaration", training_reader, reader, unknown, SampleIds.from_keys(_NO_KEYS), np.zeros(0, bool)
     )
-    base, base_rows = find_base(training)
-    other_base, other_rows = find_base(validation if reader else ())
+    base_length, base_rows = _measure_base(training_reader)
+    other_length, other_rows = _measure_base(reader)
     has_one_base = kind in BASE_KINDS or (
-        len(base) == len(other_base) > max(len(sort_distinct_keys(rows)) for rows in (base_rows, other_rows))
+        base_length == other_length > max(len(sort_distinct_keys(rows)) for rows in (base_rows, other_rows))
     )
-    if is_training_empty and not (kind or is_held_out(validation)):
-        has_one_base = len(other_base) > len(np.unique(other_rows))
-    if kind == "declaration" or (is_held_out(validation) and not has_one_base):
-        return dataclasses.replace(listing, training=list_sample_ids(source, training, False) or unknown)
+    if is_training_empty and not (kind or listing.is_held_out):
+        has_one_base = other_length > len(np.unique(other_rows))
+    if kind == "declaration" or (listing.is_held_out and not has_one_base):
+        return dataclasses.replace(
+            listing, training=list_sample_ids(source, training_reader.dataset, False) or unknown
+        )
 
-    ids = list_sample_ids(source, validation, has_one_base) if reader else listing.validation
+    ids = list_sample_ids(source, reader.dataset, has_one_base) if reader else listing.validation
     training_ids = SampleIds.from_keys(_NO_KEYS) if is_training_empty else None
     is_id_kind = kind not in ("inputs", "base_indices") if is_training_empty else kind != "inputs"
     if (
         ids
         and is_id_kind
-        and (training_ids := training_ids or list_sample_ids(source, training, has_one_base))
+        and (training_ids := training_ids or list_sample_ids(source, training_reader.dataset, has_one_base))
     ):
         is_overlapping = find_members(ids.keys, training_ids.keys)
         if has_one_base:
             return SplitListing("base_ids", training_reader, reader, training_ids, ids, is_overlapping)
-        has_row_numbers = previous_kind == "inputs" or _have_row_numbers(source, training, training_ids, ids)
+        has_row_numbers = previous_kind == "inputs" or _have_row_numbers(
+            source, training_reader.dataset, training_ids, ids
+        )
         if not (has_row_numbers and is_overlapping.any()):
             return SplitListing("ids", training_reader, reader, training_ids, ids, is_overlapping)
 
@@ -185,7 +189,7 @@ def _list_samples(
                 listing.problem = "repeated_inputs"
             elif (
                 reader
-                and len(base) == len(other_base)
+                and base_length == other_length
                 and _have_same_labels(base_rows, training_fingerprints, other_rows, fingerprints)
                 and any(map(_has_random_inputs, (training_reader, reader)))
             ):
@@ -195,6 +199,12 @@ def _list_samples(
     except SlowDatasetError:
         listing.problem = "slow_inputs"
     return listing
+
+
+def _measure_base(reader: RowReader | None) -> tuple[int, Array]:
+    """Return the length of the dataset below the layers of `reader`, and the index in it of each row."""
+    base, rows = find_base(reader.dataset if reader else ())
+    return len(base), rows
 
 
 def _have_row_numbers(
@@ -220,9 +230,3 @@ def _has_random_inputs(reader: RowReader) -> bool:
     rows = range(min(reader.row_count, _RANDOMNESS_PROBE_ROWS))
     inputs = [compute_fingerprints(reader, [row], f"{seed} {row}")[0, 0] for seed in "ab" for row in rows]
     return inputs[: len(rows)] != inputs[len(rows) :]
-
-
-def open_reader(source: DatasetSource, dataset: Dataset[Any]) -> RowReader:
-    reader = RowReader(dataset, source.engine)
-    reader.on_load = source.on_load
-    return reader

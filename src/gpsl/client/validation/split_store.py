@@ -10,7 +10,6 @@ import contextlib
 import hashlib
 import logging
 import math
-from collections.abc import Callable
 from pathlib import Path
 from typing import Any, Literal
 
@@ -40,7 +39,6 @@ from gpsl.client.validation.split_listing import (
     KeyKind,
     SplitListing,
     list_split,
-    open_reader,
 )
 from gpsl.client.validation.split_summary import SplitSummary
 from gpsl.client.validation.trained_images import TRAINED_IMAGES_DIRECTORY_NAME, TrainedImages
@@ -84,9 +82,6 @@ class _RunFile(msgspec.Struct, frozen=True):
     """See `RunOrigin`."""
     ledger_summary: bytes = b""
     """The run's last committed summary, if a later run has found that no version has it."""
-    has_former_split: bool = True
-    """The flag of `DatasetSource` for `versions`. 0.5.0 also serves the runs that later releases start."""
-    has_indexed_parts: bool = False
     list_digest: bytes = b""
     """Of the sample list of the last inventory, until an allocation shows that it has committed."""
     earlier_run_keys: frozenset[int] | None = None
@@ -111,62 +106,27 @@ class SplitStore:
         )
         self._cached_keys: tuple[int, int, Array] | None = None
         """The `id` of a training dataset, the `call_count` of `source` at its listing, and its rows' keys."""
-        self._has_split_rules = False
-        """Whether a stored history has determined the flags of `source`."""
         with contextlib.suppress(StateFileError):  # `load_training_dataset` reports it.
-            self._restore_split_rules()
             if self._read_file().has_images_file:
                 self.trained_images.expect_file()
 
     def load_training_dataset(self, epoch: int) -> Dataset[Any]:
-        self._restore_split_rules()
         if not self._source.is_split_random:
             stored = self._read_file()
             former = None if stored.versions else self._read_former_split(self._run_name)
             self._source.is_split_random = stored.is_split_random or bool(former and former.is_random)
         return self._source.load_training_dataset(epoch)
 
-    def apply_ledger_rules(self, context: SplitContext) -> None:
-        """Without a stored history, keep the rules of this run's or the exported run's summary.
-
-        A run from other initial weights keeps only the part indices. The other former rules were wrong.
-        """
-        self._restore_split_rules()
-        if self._has_split_rules or not (summary := self._decode_summary(context)):
-            return
-        is_same_run = summary.run_id in (self._run_id, self._source.engine.settings.weights_run_id)
-        self._source.has_former_split |= is_same_run and summary.has_former_split
-        if is_same_run or context.has_initial_weights:
-            self._source.has_indexed_parts |= summary.has_former_split or summary.has_indexed_parts
-
-    def try_former_rules(self, open_allocation: Callable[[], object]) -> bool:
-        """Without a stored history, keep the first rules with which `open_allocation` succeeds, if any.
-
-        An allocation has no summary, but its digest identifies the committed samples.
-        """
-        source = self._source
-        if self._has_split_rules or source.has_former_split:
-            return False
-        previous = source.has_indexed_parts
-        for is_former in (True,) if previous else (False, True):
-            source.has_former_split, source.has_indexed_parts = is_former, True
-            with contextlib.suppress(Exception):  # The caller reports the error of the present rules.
-                open_allocation()
-                return True
-        source.has_former_split, source.has_indexed_parts = False, previous
-        return False
-
-    def list_split(self, training: Dataset[Any], fingerprints: Array | None = None) -> SplitListing:
+    def list_split(self, training: RowReader, fingerprints: Array | None = None) -> SplitListing:
         """Load the validation dataset too. If it fails, only an evaluation reports that."""
+        source = self._source
         kind = self._find_previous_kind(next(iter(self._read_file().versions), None), training)
         with contextlib.suppress(Exception):
-            if self._source.has_validation:
-                return list_split(
-                    self._source, training, self._source.load_validation_dataset(), kind, fingerprints
-                )
+            if source.has_validation:
+                return list_split(source, training, source.open_validation_reader(), kind, fingerprints)
         with convert_task_errors("get_sample_ids"):
             try:
-                return list_split(self._source, training, None, kind, fingerprints)
+                return list_split(source, training, None, kind, fingerprints)
             except DataError as error:  # The host cannot load samples, which the leader may see.
                 data_error = error
         raise data_error
@@ -203,11 +163,6 @@ class SplitStore:
                     self._run_id, history, listing, self._salt, omitted_keys, step
                 )
                 fields = replace(fields, all_runs_buckets=other.buckets)
-        rules = {
-            "has_former_split": self._source.has_former_split,
-            "has_indexed_parts": self._source.has_indexed_parts,
-        }
-        fields = replace(fields, **rules)
         summary = msgspec.msgpack.encode(
             replace(fields, has_sources=context.has_initial_weights, has_inherited=base.has_inherited)
         )
@@ -219,7 +174,7 @@ class SplitStore:
             self.trained_images.create_file()
         stored = _RunFile(2, versions, epoch, is_random, stored.copied_keys, is_evaluation, sources)
         stored = replace(stored, earlier_run_keys=earlier_keys, has_images_file=has_images)
-        self._write_file(replace(stored, list_digest=list_digest, **rules))
+        self._write_file(replace(stored, list_digest=list_digest))
         if description := describe_skips(summary, self._run_id):
             logger.warning("from epoch %d, this client %s", epoch, description)
         return summary
@@ -259,9 +214,9 @@ class SplitStore:
         version = self._find_version(context)
         return version.history if version else None
 
-    def build_current_history(self, validation: Dataset[Any], context: SplitContext) -> SplitHistory:
+    def build_current_history(self, validation: RowReader, context: SplitContext) -> SplitHistory:
         """Extend the history by the data as it is now, without storing that: no step trains on it."""
-        training, stored = self._load_last_training_dataset(), self._find_version(context)
+        training, stored = self._open_training_reader(), self._find_version(context)
         kind = self._find_previous_kind(stored, training)
         with self._source.interruptions.allow_interruption(
             self._source.engine.last_loaded_epoch or 0, "evaluation"
@@ -281,14 +236,14 @@ class SplitStore:
     def restore_lost_images(self, context: SplitContext) -> bool:
         """Decode the training images whose digests are lost. Return whether copies can now be identified."""
         if gap_ids := self.trained_images.find_gaps(self.list_source_runs(context)):
-            training, history = self._load_last_training_dataset(), self.find_history(context)
-            keys = self._list_row_keys(training).tolist()
+            training, history = self._open_training_reader(), self.find_history(context)
+            keys = self._list_row_keys(training.dataset).tolist()
             if not keys or (history and not _has_only_grown(history, self.list_split(training))):
                 return False  # The gaps may have had the digests of the removed samples.
             self.trained_images.replace_gaps(gap_ids, keys)
         if not self.trained_images.lost_keys:
             return True
-        return self._decode_lost_images(open_reader(self._source, self._load_last_training_dataset()))
+        return self._decode_lost_images(self._open_training_reader())
 
     def record_loaded_rows(self, dataset: Dataset[Any], rows: Array, digests: dict[int, ImageSize]) -> None:
         """Restore the lost ones among `rows` of the training `dataset`, which have just loaded `digests`."""
@@ -310,18 +265,7 @@ class SplitStore:
         try:
             return msgspec.msgpack.decode(context.summary, type=SplitSummary) if context.summary else None
         except (msgspec.DecodeError, UnicodeError, RecursionError):
-            return SplitSummary(1, self._run_id, 0, 0, None, context.step, has_former_split=False)
-
-    def _restore_split_rules(self) -> None:
-        """Keep the rules of this run's history, or else of the run whose export it evaluates."""
-        if not self._has_split_rules:
-            stored, exported_name = self._read_file(), self._source.engine.settings.weights_run_id.hex()
-            if exported_name and not stored.versions:
-                stored = self._read_file(exported_name)
-            if stored.versions:
-                self._source.has_former_split |= stored.has_former_split
-                self._source.has_indexed_parts |= stored.has_indexed_parts
-                self._has_split_rules = True
+            return SplitSummary(1, self._run_id, 0, 0, None, context.step)
 
     def _find_version(self, context: SplitContext, run_name: str = "") -> _Version | None:
         """A request may wait for so long that its summary is no longer the last one of any version."""
@@ -432,11 +376,11 @@ class SplitStore:
             for name in names - {self._run_name}
         }
 
-    def _find_previous_kind(self, version: _Version | None, training: Any) -> KeyKind | None:
+    def _find_previous_kind(self, version: _Version | None, training: RowReader) -> KeyKind | None:
         """An evaluation without training samples compares by the keys of the runs that had some."""
         if version and version.history.kind:
             return version.history.kind
-        if not self._source.engine.settings.is_evaluation or len(training):
+        if not self._source.engine.settings.is_evaluation or training.row_count:
             return None
         files = map(self._read_file, sorted(self._find_lineage(SplitContext()).history_names))
         kinds = (version.history.kind for file in files for version in file.versions)
@@ -514,9 +458,10 @@ class SplitStore:
             cached = self._cached_keys = id(dataset), self._source.call_count, keys
         return cached[2]
 
-    def _load_last_training_dataset(self) -> Dataset[Any]:
+    def _open_training_reader(self) -> RowReader:
         epoch = self._source.engine.last_loaded_epoch
-        return self.load_training_dataset(self._read_file().epoch if epoch is None else epoch)
+        dataset = self.load_training_dataset(self._read_file().epoch if epoch is None else epoch)
+        return self._source.open_training_reader(dataset)
 
     def _read_former_split(self, run_name: str) -> FormerSplit | None:
         return read_former_split(self._state_directory, run_name, self._is_synced)

@@ -41,9 +41,9 @@ class SplitSummary(SummaryHeader, frozen=True):
     """Whether earlier runs may have trained the run's initial weights. 0.5.0 lacks this and the rest."""
     has_inherited: bool = False
     """Whether the admitted keys exclude the samples of those runs."""
-    has_former_split: bool = True
-    has_indexed_parts: bool = False
-    """This and the previous field are the flags of `DatasetSource`."""
+    unused_flag: bool = False
+    other_unused_flag: bool = False
+    """This and the previous field keep the later ones at their positions."""
     has_other_training: bool = False
     """Whether an earlier run has trained on a sample that this run's history lacks."""
     all_runs_buckets: bytes | None = None

@@ -121,9 +121,10 @@ class ValidationFilter:
 
     def _set_history(self, history: SplitHistory | None) -> None:
         """Without a `history`, list both datasets as they are now."""
-        is_current, dataset = history is None, self._loader.dataset
+        is_current = history is None
         with convert_task_errors("comparing the validation and training datasets"):
-            history = history or self._store.build_current_history(dataset, self._context)
+            history = history or self._store.build_current_history(self._loader, self._context)
+            dataset = self._loader.dataset
             has_ids = history.kind in ID_KINDS
             ids = list_sample_ids(self._source, dataset, history.kind == "base_ids") if has_ids else None
             has_other_groups = ids and not history.has_listed_groups(ids.keys, list_group_keys(dataset))
@@ -131,6 +132,7 @@ class ValidationFilter:
                 self._trained_patient_rows = find_rows_of_trained_patients(
                     self._source, history, dataset, self.step
                 )
+            del dataset  # The next listing may have to release it.
         if has_other_groups and not (is_current or self._is_history_current):
             return self._set_history(None)
         self._history = None if history.kind == "declaration" else history

@@ -76,7 +76,6 @@ class ValidationPass:
     def run_validation(self, request: wire.ValidationRequest) -> Generator[None, None, wire.ValidationReply]:
         if request.first_row == 0:
             allow_label_updates()
-            self._splits.apply_ledger_rules(request.split_context)
             self.__dict__.pop("_validation_loader", None)
             self._filter = None
         self._checksums.begin_reply(request)
@@ -170,6 +169,7 @@ class ValidationPass:
             if dataset is None:
                 return None
             loader = SampleLoader(dataset, self._engine)
+        self._source.track_reader(loader, is_validation=True)
         for base in iterate_base_datasets(dataset):  # `load_dataset` may have created it.
             if hasattr(type(base), "get_labels_file") and (file := base.get_labels_file()):
                 files.append(file)
