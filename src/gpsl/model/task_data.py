@@ -13,7 +13,7 @@ import re
 import sys
 import threading
 import traceback
-from collections.abc import Container, Iterable, Iterator
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -131,10 +131,11 @@ class FileAccesses:
             self._mark_output(path)
 
     def _mark_output(self, path: Path) -> None:
-        frames = traceback.walk_stack(inspect.currentframe())
-        if not any(frame.f_code.co_filename in self._source_paths for frame, _ in frames):
+        """The walk of the stack comes last, because a client writes its state files for every request."""
+        if not (directory := _find_directory(path, self._own_directories)):
             return
-        if directory := _find_directory(path, self._own_directories):
+        frames = traceback.walk_stack(inspect.currentframe())
+        if any(frame.f_code.co_filename in self._source_paths for frame, _ in frames):
             self._marked_outputs.add(path)
             _write_marker(path, directory, _ANY_CONTENT)
 
@@ -194,8 +195,10 @@ def _write_marker(path: Path, directory: Path, content: bytes) -> None:
         marker_path.write_bytes(content)
 
 
-def _find_directory(path: Path, directories: Container[Path]) -> Path | None:
-    return next((parent for parent in reversed(path.parents) if parent in directories), None)
+def _find_directory(path: Path, directories: Iterable[Path]) -> Path | None:
+    """Return the outermost of `directories` that contains `path`."""
+    parents = (parent for parent in directories if path.parts[:-1][: len(parent.parts)] == parent.parts)
+    return min(parents, key=lambda parent: len(parent.parts), default=None)
 
 
 def find_own_file(name: str, source_files: list[SourceFile]) -> Path | None:
