@@ -222,8 +222,14 @@ int count_labels(const operands *o) {
     return 0;
 }
 
-int copy_rows(const operands *o) {
-    memcpy(o->output, o->input, o->rows * o->columns * sizeof(float));
+/* Copy values for another core, past the caches. An ordinary store to a line that a core on another die has
+ * read waits for its invalidation, which takes 15 times as long. */
+KERNEL int stream_rows(const operands *o) {
+    ptrdiff_t i = 0, count = o->rows * o->columns;
+    for (; i < count && (uintptr_t)(o->output + i) % sizeof(__m256); i++) o->output[i] = o->input[i];
+    for (; i + LANES <= count; i += LANES) _mm256_stream_ps(o->output + i, _mm256_loadu_ps(o->input + i));
+    for (; i < count; i++) o->output[i] = o->input[i];
+    _mm_sfence();
     return 0;
 }
 

@@ -2,7 +2,8 @@
 
 Most instructions treat each row alone, so a tile's intermediate values stay in one core's cache. The others
 sum over the batch in fixed blocks of rows. A tile stores the sum of each block, and the calling thread adds
-them in the original order. See journal/decisions/native-bursts.md.
+them in the original order. Weights and sums cross between cores only through `stream_rows`.
+See journal/decisions/native-bursts.md.
 """
 
 import itertools
@@ -53,6 +54,7 @@ class TiledProgram:
         self._tile_calls: list[list[KernelCall]] = [[] for _ in range(tile_count)]
         self._last_calls: list[KernelCall] = []
         self._accesses: list[_Access] = []
+        self._weight_copies: dict[tuple[int, int], int] = {}
         self._buffers: list[torch.Tensor] = []
 
     def add_calls(
@@ -107,6 +109,9 @@ class TiledProgram:
             strict=True,
         ):
             part.rows, part.a.data, part.gate, part.c = self._tile_rows, inputs, gate, outputs
+        for part in parts[1:]:
+            part.b.data = self._copy_weights(b.data, product.depth * product.columns)
+            part.addend.data = addend.data and self._copy_weights(addend.data, product.columns)
         return True
 
     def _add_summing_product(self, product: Product) -> bool:
@@ -131,13 +136,16 @@ class TiledProgram:
         first_part.depth = self._tile_rows
         self._tile_calls[0].append(KernelCall("multiply_matrices", first_part))
         starts = range(self._tile_rows, self._row_count, BLOCK_ROWS)
-        sums = self._allocate_floats(len(starts) * product.rows * product.columns)
+        count = product.rows * product.columns
+        sums = self._allocate_floats(len(starts) * count)
+        private_sums = [self._allocate_floats(count) for _ in self._tile_calls]
         for index, start in enumerate(starts):
-            part = _copy_arguments(product)
+            part, tile = _copy_arguments(product), start // self._tile_rows
             part.a.data, part.b.data = a.data + start * a_bytes, b.data + start * b_bytes
-            part.depth, part.c = BLOCK_ROWS, sums + index * product.rows * b_bytes
-            self._tile_calls[start // self._tile_rows].append(KernelCall("multiply_matrices", part))
-        total = Operands(len(starts), product.rows * product.columns, input=sums, output=product.c)
+            part.depth, part.c = BLOCK_ROWS, private_sums[tile]
+            stream = _build_stream(part.c, sums + index * count * _FLOAT_BYTES, count)
+            self._tile_calls[tile] += KernelCall("multiply_matrices", part), stream
+        total = Operands(len(starts), count, input=sums, output=product.c)
         self._last_calls.append(KernelCall("accumulate_rows", total))
         return True
 
@@ -147,7 +155,11 @@ class TiledProgram:
         self._accesses.append(_Access(operands.output, row_bytes, True, "last"))
         inputs = self._divide_rows(operands.input, row_bytes)
         for index, part in enumerate(self._add_parts("sum_row_groups", operands)):
-            part.input, part.output = inputs[index], sums + index * self._tile_rows // GROUP_ROWS * row_bytes
+            count = self._tile_rows // GROUP_ROWS * operands.columns
+            part.input, part.output = inputs[index], self._allocate_floats(count)
+            self._tile_calls[index].append(
+                _build_stream(part.output, sums + index * count * _FLOAT_BYTES, count)
+            )
         total = Operands(group_count, operands.columns, input=sums, output=operands.output)
         self._last_calls.append(KernelCall("sum_rows", total))
 
@@ -160,7 +172,7 @@ class TiledProgram:
         total, copy = _copy_arguments(operands), _copy_arguments(operands)
         total.input = copy.output = self._allocate_floats(self._row_count * operands.columns)
         copy.total_weight = None
-        self._add_row_kernel("copy_rows", copy)
+        self._add_row_kernel("stream_rows", copy)
         self._last_calls.append(KernelCall("compute_mean_nll_loss", total))
 
     def _add_row_kernel(self, name: str, operands: Operands) -> None:
@@ -192,6 +204,13 @@ class TiledProgram:
             address and address + start * row_bytes for start in range(0, self._row_count, self._tile_rows)
         ]
 
+    def _copy_weights(self, address: int, count: int) -> int:
+        """Return the address of a copy for the helper threads, which each step renews."""
+        if (address, count) not in self._weight_copies:
+            self._weight_copies[address, count] = self._allocate_floats(count)
+            self._first_calls.append(_build_stream(address, self._weight_copies[address, count], count))
+        return self._weight_copies[address, count]
+
     def _allocate_floats(self, count: int) -> int:
         self._buffers.append(torch.zeros(count, dtype=torch.float32))
         return self._buffers[-1].data_ptr()
@@ -204,6 +223,10 @@ def divide_program(
     tile_count = max((n for n in range(1, max_tiles + 1) if len(inputs) % (n * BLOCK_ROWS) == 0), default=1)
     program = TiledProgram(len(inputs), tile_count)
     return program if tile_count > 1 and program.add_calls(calls, inputs, input_gradient) else None
+
+
+def _build_stream(source: int, destination: int, count: int) -> KernelCall:
+    return KernelCall("stream_rows", Operands(1, count, input=source, output=destination))
 
 
 def _copy_arguments(arguments: _Arguments) -> _Arguments:
