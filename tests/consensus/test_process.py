@@ -162,16 +162,14 @@ def test_a_state_of_relayed_blobs_reaches_every_disk_while_a_follower_is_paused(
     contents = [os.urandom(Limits.relayed_sizes.start) for _ in range(8)]
 
     async def run_cluster():
-        async with ProcessCluster(build_configs(tmp_path, 3, election_timeout_ms=1000)) as cluster:
-            leader = await cluster.wait_for_leader()
+        async with ProcessCluster(build_configs(tmp_path, 3)) as cluster:
+            leader = await commit_entry(cluster, b"relayed", contents[:4])
             follower = next(replica for replica in cluster.replicas if replica is not leader)
-            digests = leader.propose(b"relayed", contents[:4])
-            await cluster.wait_until(lambda: all(replica.get_payloads() for replica in cluster.replicas))
             follower.process.send_signal(signal.SIGSTOP)
-            digests += leader.propose(b"paused", contents[4:])
-            await cluster.wait_until(lambda: b"paused" in leader.get_payloads())
+            await commit_entry(cluster, b"paused", contents[4:])
             follower.process.send_signal(signal.SIGCONT)
             await cluster.wait_until(lambda: b"paused" in follower.get_payloads())
+            digests = [digest for entry in follower.entries for digest in entry.added_blobs]
             paths = [Path(r.config.directory, get_blob_path(d)) for r in cluster.replicas for d in digests]
             async with asyncio.timeout(120):
                 while not all(map(Path.exists, paths)):
