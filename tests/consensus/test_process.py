@@ -17,6 +17,7 @@ from gpsl.consensus.environment import Limits
 from gpsl.consensus.log_segments import read_entries
 from gpsl.consensus.process import serve_consensus
 from gpsl.errors import GpslError
+from gpsl.heap import MIN_MAPPED_BYTES
 from gpsl.storage.blobs import get_blob_path, read_blob
 from gpsl.storage.files import lock_directory
 from tests.consensus.processes import ProcessCluster, build_configs
@@ -175,5 +176,22 @@ def test_a_state_of_relayed_blobs_reaches_every_disk_while_a_follower_is_paused(
                 while not all(map(Path.exists, paths)):
                     await asyncio.sleep(0.05)
             assert [path.read_bytes() for path in paths] == contents * 3
+
+    uvloop.run(run_cluster())
+
+
+def test_a_blob_that_is_too_large_for_the_heap_is_received_and_read_whole(tmp_path):
+    content = os.urandom(MIN_MAPPED_BYTES + 1)
+
+    async def run_cluster():
+        async with ProcessCluster(build_configs(tmp_path, 3)) as cluster:
+            leader = await commit_entry(cluster, b"large", [content])
+            follower = next(replica for replica in cluster.replicas if replica is not leader)
+            follower.kill()
+            shutil.rmtree(follower.config.directory)
+            await follower.start()
+            await cluster.wait_until(lambda: follower.get_payloads() and not follower.status.problem)
+            (digest,) = (digest for entry in follower.entries for digest in entry.added_blobs)
+            assert read_blob(Path(follower.config.directory), digest) == content
 
     uvloop.run(run_cluster())

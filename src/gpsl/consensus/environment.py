@@ -66,6 +66,11 @@ class Limits:
     """A follower that lacks this many committed entries skips them, and fetches them in the background."""
 
 
+def count_sent_copies(state_bytes: float, follower_count: int) -> int:
+    """Return how many times the leader sends a state, for estimates."""
+    return min(follower_count, 1) if state_bytes >= Limits.relayed_sizes.start else follower_count
+
+
 class Clock:
     """Logical time in election timeouts.
 

@@ -12,7 +12,7 @@ from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from queue import SimpleQueue
 from random import Random
-from typing import Any
+from typing import Any, cast
 
 import msgspec
 
@@ -26,7 +26,8 @@ from gpsl.consensus.recovery.startup import Startup
 from gpsl.consensus.recovery.stored_state import StoredState
 from gpsl.consensus.replica import Replica
 from gpsl.consensus.replica_set import ReplicaSet
-from gpsl.heap import reuse_freed_buffers, share_heap_among_threads
+from gpsl.heap import MIN_MAPPED_BYTES, reuse_freed_buffers, share_heap_among_threads
+from gpsl.memory_files import allocate_buffer
 from gpsl.processes import read_cpu_time
 from gpsl.storage.blobs import BLOB_DIRECTORY
 from gpsl.storage.files import LocalFileSystem, StorageError, create_directory, lock_directory
@@ -94,6 +95,16 @@ def _run_disk_threads() -> Iterator[Callable[[Job], None]]:
                 jobs.put(None)
 
 
+class _ReplicaFileSystem(LocalFileSystem):
+    def read(self, path: str, max_bytes: int | None = None) -> bytes:
+        """Return a large blob as a view of a `LargeBuffer`, since freeing `bytes` holds the GIL."""
+        if max_bytes or not path.startswith(BLOB_DIRECTORY) or self.get_size(path) < MIN_MAPPED_BYTES:
+            return super().read(path, max_bytes)
+        buffer = memoryview(allocate_buffer(self.get_size(path)))
+        with open(self._prefix + path, "rb") as file:
+            return cast(bytes, buffer[: file.readinto(buffer)])
+
+
 class _ReplicaDriver:
     """The replica's executor and application link. An exception in any event ends `serve`."""
 
@@ -121,7 +132,7 @@ class _ReplicaDriver:
             lambda peer_id: self._run_event(self._replica.handle_disconnect, peer_id),
             self._schedule_processing,
         )
-        self._file_system, self._disk = LocalFileSystem(Path(config.directory)), DiskQueue(self)
+        self._file_system, self._disk = _ReplicaFileSystem(Path(config.directory)), DiskQueue(self)
         self._replica: Startup | Replica = Startup(
             config.replica_id,
             config.replicas,

@@ -11,6 +11,7 @@ from collections.abc import Sequence
 import numpy as np
 from msgspec.structs import replace
 
+from gpsl.consensus.environment import count_sent_copies
 from gpsl.planning.blocked_periods import BlockedPeriods, disable_stalls
 from gpsl.planning.client_timing import Floats
 from gpsl.planning.outages import Removal, count_dropped_samples
@@ -127,9 +128,10 @@ class _Prefetch:
         )
         s_per_byte = 0.0 if machine else costs.leader_s_per_byte
         steps_s = row_count / training.batch_size * costs.step_s
+        copy_count = count_sent_copies(costs.state_bytes, follower_count)
         commit_count: float = len(windows)
         if has_grouped_commits:
-            majority_s_per_byte = max(costs.disk_s_per_byte, follower_count // 2 * s_per_byte)
+            majority_s_per_byte = max(costs.disk_s_per_byte, copy_count * s_per_byte)
             interval_s = COMMIT_INTERVAL_FACTOR * (costs.commit_s + costs.state_bytes * majority_s_per_byte)
             min_count = GROUPS_PER_STORE * row_count / self._lead_rows
             commit_count = min(commit_count, max(min_count, steps_s / max(interval_s, MIN_WORK_S)))
@@ -137,7 +139,7 @@ class _Prefetch:
         stages_s = {
             "the trainer": steps_s + commit_count * (costs.window_s + costs.snapshot_s),
             "the replicas' disks": commit_count * costs.commit_s + state_bytes * costs.disk_s_per_byte,
-            "the leader's uplink": (follower_count * state_bytes + copied_bytes) * s_per_byte,
+            "the leader's uplink": (copy_count * state_bytes + copied_bytes) * s_per_byte,
         }
         self._training_s = max(*stages_s.values(), sum(stages_s.values()) / open_count)
         self._ingest_s = float(self._upload_bytes.sum()) * s_per_byte

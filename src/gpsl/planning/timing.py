@@ -16,6 +16,7 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
+from gpsl.consensus.environment import count_sent_copies
 from gpsl.planning.blocked_periods import disable_stalls
 from gpsl.planning.client_timing import Clients, Floats, Indices, Resource
 from gpsl.planning.outages import count_dropped_samples, estimate_outages
@@ -321,7 +322,9 @@ class _Simulation:
     def _write_state(self, time_s: float, window: int, byte_count: int, fixed_s: float) -> float:
         """Return when these bytes and all earlier ones are on the replicas' disks."""
         costs, weight = self._costs, self._windows[window][1]
-        transfer_s = self._follower_count * byte_count * costs.leader_s_per_byte
+        transfer_s = (
+            count_sent_copies(byte_count, self._follower_count) * byte_count * costs.leader_s_per_byte
+        )
         written_s = self._disk.serve_work(time_s, fixed_s + byte_count * costs.disk_s_per_byte, weight)
         return float(max(self._egress.serve_work(time_s, transfer_s, weight), written_s))
 

@@ -4,7 +4,6 @@ A frame is a little-endian uint32 length and one `msgspec.Struct`. Decoding chec
 type `memoryview` refers to the received bytes without a copy.
 """
 
-import contextlib
 import mmap
 import struct
 import sys
@@ -12,6 +11,8 @@ from collections.abc import Iterator
 from typing import Annotated, Any, Protocol, get_args
 
 import msgspec
+
+from gpsl.memory_files import allocate_buffer
 
 HEADER = struct.Struct("<I")
 MAX_FRAME_BYTES = 2**32 - 1
@@ -135,10 +136,7 @@ class FrameSplitter:
             if len(view) >= frame_end:
                 yield view[HEADER.size : frame_end]
             elif frame_end > LARGE_FRAME_BYTES:
-                # Unlike a bytearray, an anonymous mapping is not zeroed in advance.
-                self._large_frame = mmap.mmap(-1, frame_end, mmap.MAP_PRIVATE)
-                with contextlib.suppress(OSError):  # The kernel may lack transparent huge pages.
-                    self._large_frame.madvise(mmap.MADV_HUGEPAGE)
+                self._large_frame = allocate_buffer(frame_end)
                 self._large_frame.write(view)
             else:
                 self._chunks, self._missing_bytes = [bytes(view)], frame_end - len(view)

@@ -4,20 +4,18 @@ Such a value is a file without a name. A frame holds only a placeholder, and a r
 travels ahead of it on a second socket. The kernel frees the value when the last process drops it.
 """
 
-import _thread
 import contextlib
 import hashlib
 import mmap
 import os
 import socket
-import sys
 from collections import deque
 from collections.abc import Iterable, Mapping
 from typing import IO, Any, NamedTuple, Self
 
 import msgspec
 
-from gpsl.memory_files import create_memory_file
+from gpsl.memory_files import LargeBuffer, create_memory_file
 
 MAX_INLINE_BYTES = 2**20
 _MAX_DESCRIPTORS_PER_MESSAGE = 253
@@ -41,7 +39,7 @@ class StateWithParts(NamedTuple):
     """The blobs that the index refers to, by digest."""
 
 
-class SharedBuffer(mmap.mmap):
+class SharedBuffer(LargeBuffer):
     """A read-only mapping of a whole file, whose descriptor it owns."""
 
     descriptor: int
@@ -51,16 +49,8 @@ class SharedBuffer(mmap.mmap):
         buffer.descriptor = descriptor
         return buffer
 
-    def __del__(self) -> None:
-        """Freeing a gigabyte takes 0.1 s, which would delay an event loop's heartbeats."""
-        if not sys.is_finalizing():
-            with contextlib.suppress(RuntimeError):  # The exit has begun.
-                # `threading` takes locks, which a finalizer must not.
-                _thread.start_new_thread(self._release, ())
-
     def _release(self) -> None:
-        with contextlib.suppress(BufferError):  # A view in the same garbage cycle unmaps it instead.
-            self.close()
+        super()._release()
         os.close(self.descriptor)
 
 

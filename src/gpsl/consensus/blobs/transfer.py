@@ -9,6 +9,8 @@ from itertools import islice, starmap
 from gpsl.consensus.environment import Clock, Network
 from gpsl.consensus.log import ReplicatedLog
 from gpsl.consensus.messages import Append, BlobChunk, BlobRequest, BlobUnavailable, LogReply
+from gpsl.heap import MIN_MAPPED_BYTES
+from gpsl.memory_files import allocate_buffer
 from gpsl.storage.files import Buffer
 from gpsl.storage.staged_blob import StagedBlob
 
@@ -37,6 +39,8 @@ class _IncomingBlob:
     staged_bytes: int = 0
     staged: StagedBlob | None = None
     is_stalled: bool = False
+    buffer: memoryview | None = None
+    """Holds the chunks of a blob that is too large to free from the heap between two heartbeats."""
 
 
 class Outbox:
@@ -166,7 +170,12 @@ class BlobReceiver:
         blob = self._partial_blobs.get(peer_id)
         if blob is None or (blob.digest, blob.received_bytes) != (chunk.digest, chunk.offset):
             return
-        blob.chunks.append(chunk.data)
+        data = chunk.data
+        if chunk.total_bytes >= MIN_MAPPED_BYTES:
+            blob.buffer = blob.buffer or memoryview(allocate_buffer(chunk.total_bytes))
+            data = blob.buffer[chunk.offset : chunk.offset + len(data)]
+            data[:] = chunk.data
+        blob.chunks.append(data)
         blob.received_bytes += len(chunk.data)
         blob.is_stalled = False
         if blob.received_bytes == chunk.total_bytes:
