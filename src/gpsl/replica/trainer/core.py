@@ -205,7 +205,9 @@ class Trainer:
         self, activations: memoryview, labels: memoryview
     ) -> Generator[None, None, TaskError | None]:
         plan = self._engine.plan
-        check = TaskCheck(self._settings, plan.layout, plan.total_steps, self._device, activations, labels)
+        check = TaskCheck(
+            self._settings, plan.layout, plan.total_steps, self._device, activations, labels, self._parts
+        )
         error = yield from check.run_check(self._engine.model)
         self.is_task_checked = error is None
         self._restore_state(self._restore_request)

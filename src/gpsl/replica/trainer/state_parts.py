@@ -246,6 +246,13 @@ class StoredSnapshot(Snapshot):
         added_parts = self._store.submit_job(lambda: self._store.finish_state(_collect_parts(slices)))
         return lambda: self._build_blobs(added_parts.result())
 
+    def build_state(self) -> StateWithParts:
+        """Return the state for use in this process. A load must precede the next commit."""
+        index, parts = self._build_blobs(
+            _collect_parts(job.result().slices for job in self._stored_trees.values())
+        )
+        return StateWithParts(memoryview(index.content), dict(parts))
+
     def _build_blobs(self, added_parts: set[_Part]) -> tuple[Blob, list[Blob]]:
         contents: dict[bytes, Content] = {}
         for name, job in self._stored_trees.items():

@@ -23,7 +23,7 @@ from gpsl.model.batch_transform import apply_batch_transform, get_batch_transfor
 from gpsl.model.loading import convert_task_errors, describe_exception, load_task
 from gpsl.model.precision import select_precision
 from gpsl.model.randomness import derive_seed, seed_generators, seed_torch
-from gpsl.model.state.codec import Snapshot
+from gpsl.model.state.codec import EncodedState
 from gpsl.model.state.module_state import load_model_state
 from gpsl.model.state.mutable_state import has_equal_elements
 from gpsl.model.state.watched_objects import StateRuleError
@@ -41,6 +41,7 @@ from gpsl.replica.trainer.state.client_values import (
 from gpsl.replica.trainer.state.halves import SplitModel
 from gpsl.replica.trainer.state.instances import build_next_model
 from gpsl.replica.trainer.state.model_half import ModelHalf
+from gpsl.replica.trainer.state_parts import PartStore, StoredSnapshot
 from gpsl.replica.trainer.step.client_guard import ClientGradientGuard, ClientParameterError
 from gpsl.replica.trainer.step.server_step import ServerTrainer
 from gpsl.settings import RunSettings
@@ -69,6 +70,8 @@ class TaskCheck:
     device: torch.device
     activations: memoryview
     labels: memoryview
+    parts: PartStore
+    """The check's states share the unchanged tensors with the committed one."""
 
     def run_check(self, model: SplitModel) -> Generator[None, None, TaskError | None]:
         """Yield between steps, and raise `TaskError` on a difference. Restore `model` afterwards.
@@ -76,8 +79,9 @@ class TaskCheck:
         Return an error if the second instance cannot take a step. It applies unless the run's first step
         fails too, which has the better message.
         """
-        initial_state = model.encode_state()
-        release_freed_memory()
+        model.save_server_state(snapshot := StoredSnapshot(self.parts))
+        model.save_client_state(snapshot)
+        initial_state = snapshot.build_state()
         batch_size = self.settings.training.batch_size
         for row_count in sorted({min(ROW_COUNT, batch_size), batch_size}):
             losses: _Results = {}
@@ -123,7 +127,7 @@ class TaskCheck:
             self._check_validation(model, initial_state)
         return None
 
-    def _check_validation(self, model: SplitModel, state: memoryview) -> None:
+    def _check_validation(self, model: SplitModel, state: EncodedState) -> None:
         evaluator = Evaluator(self.settings, model, self.device)
         batch_size = self.settings.training.batch_size
         with convert_task_errors("validation on the first batch"):
@@ -159,8 +163,8 @@ class TaskCheck:
         return SplitModel(load_task(self.settings), seed, device)
 
     def _train_reference_model(
-        self, source: SplitModel, initial_state: memoryview, row_count: int, losses: _Results
-    ) -> Generator[None, None, tuple[memoryview, _Results]]:
+        self, source: SplitModel, initial_state: EncodedState, row_count: int, losses: _Results
+    ) -> Generator[None, None, tuple[EncodedState, _Results]]:
         """Add each completed step to `losses`. Return the middle state, and the results after it."""
         seed, device = self.settings.training.seed, self.device
         inputs = self._decode_inputs(self._select_rows(0, row_count)[0])
@@ -172,7 +176,10 @@ class TaskCheck:
                 load_model_state(half.model, trees[half.name], device)
             model.reset_optimizers(source.task.pipeline, self.total_steps)
         model.state.load_values(trees["task"] | {"state_dict": None})
-        snapshot, gradient_guard = Snapshot(), ClientGradientGuard(model.client.model, server.model)
+        snapshot, gradient_guard = (
+            StoredSnapshot(self.parts),
+            ClientGradientGuard(model.client.model, server.model),
+        )
         for step in range(STEP_COUNT):
             yield
             if step == STEPS_BEFORE_RESTORE:
@@ -207,14 +214,11 @@ class TaskCheck:
                 _scale_unchanged_parameters(half, trees.pop(half.name)["model"])
         model.state.list_values(is_complete=True)
         results = dict(list(losses.items())[STEPS_BEFORE_RESTORE:])
-        middle_state = memoryview(snapshot.encode_state())
-        del snapshot
-        release_freed_memory()
         # The next instance may share a tensor with this one.
-        return middle_state, results | {name: x.clone() for name, x in _get_weights(model).items()}
+        return snapshot.build_state(), results | {name: x.clone() for name, x in _get_weights(model).items()}
 
     def _train_from_state(
-        self, model: SplitModel, state: memoryview, row_count: int
+        self, model: SplitModel, state: EncodedState, row_count: int
     ) -> Generator[None, None, _Results]:
         """In a pipeline, the server half runs ahead of the client-side updates."""
         trees, pipeline = decode_trees(state), model.task.pipeline
