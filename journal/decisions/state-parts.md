@@ -37,12 +37,14 @@ The layout depends on the earlier commits, so two runs with equal weights may ha
 | Three replicas, 200 MB frozen: a follower's bytes a step; steps/s | 153 MB; 0.55 (on another host) | 15 kB; 24 |
 | The trainer's CPU time for an exact step of the synthetic Task, the least of 1,000, in three alternated runs | 3.4, 3.8, 3.9 ms | 3.4, 3.7, 3.7 ms |
 | A single replica's memory after the Task's check, with 800 MB frozen | 10.0 GB | 4.1 GB |
+| The trainer's peak during that check, with 378 MiB frozen, in copies of the model | 9.3 | 5.2 |
 | The peak memory of an export from 1 GB of state, above the imports | 2,885 MiB | 1,282 MiB |
 | Synchronizations and transfers of a commit on the emulated device: ResNet-18; DenseNet-121 | 593; 3,163 | 25; 17 (another cut, and stale windows) |
 
 Each change by itself, with 1 GB:
 
 - The parallel copy into reused memory and the parallel hash took the hashed state from 1,025 to 254 ms, and the pause from 266 to 154 ms (at a load of 16).
+- The copy alone takes 36 ms at best, and a median of 88 ms at a load of 30. The rest of the pause is the finiteness check, and about 25 ms of Python.
 - Summing on 8 threads with NumPy takes 44 to 54 ms for the finiteness check, which reads 1 GB.
 - Decoding on 8 threads took that part of a restore from 500 to 116 ms. It is mostly page faults.
 
@@ -52,5 +54,6 @@ Each change by itself, with 1 GB:
 - The first design dropped an absent tree's slices only when that tree was small. The paired client weights are absent from some states, so a later state would have named a released part. Whether a part has content now follows from the previous finished state alone.
 - A standby held four generations of parts instead of two. `find_blob` kept its caught errors in a list, and their tracebacks kept every caller's variables until the next garbage collection.
 - One message for each descriptor fills the socket at about 270, before the frame that makes the receiver read them is sent. A frame's descriptors now travel together.
+- Freeing the check's copies earlier returned its memory, but left its peak unchanged. That fell only when its states shared their parts.
 - The memory after the Task's check was not only freed heap. The models are garbage cycles, and `gc.freeze` had made the first one permanent.
 - The finiteness check and the copy read the state twice. One pass would save about a quarter of the pause, but it would put the Task's rules into the codec.
