@@ -139,6 +139,7 @@ figures can be out of date. The [manual](../docs/README.md) describes the presen
 - [Installation and lower bounds](decisions/installation.md)
 - [Why the source of 0.5.0 is larger than that of 0.4.0](decisions/source-size.md)
 - [Which code for runs from before 0.4.0 was removed](decisions/upgrade-emulation-removed.md)
+- [Runs from before 0.6.0 do not continue](decisions/obsolete-runs.md)
 - [Subpackages by job](decisions/package-layout.md)
 - [Tests that earlier fixes had weakened](decisions/weakened-tests.md)
 - [The state of the reviews' defects, the leads and the later finds in 0.6.0](decisions/defect-reviews.md)

@@ -6,6 +6,7 @@ OLD_RUN_HINT = (
     "this gpsl cannot continue that run. Run `gpsl export` and `gpsl run stop`, and start a new run with "
     "--initial-weights; or finish it with the previous release, on the backup from before the upgrade"
 )
+OBSOLETE_RUN_ERROR = f"a release before 0.6.0 created the run, and {OLD_RUN_HINT}"
 
 
 class GpslError(Exception):

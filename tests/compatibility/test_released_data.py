@@ -8,11 +8,9 @@ substitutes an unreadable sample. Without `continued/`, the current schedule dec
 `current-model.safetensors` holds the final weights of this release, where its update differs on purpose.
 """
 
-import itertools
 import json
 import re
 import shutil
-from collections import OrderedDict
 from pathlib import Path
 
 import pytest
@@ -25,14 +23,19 @@ from gpsl.client.datasets.sample_list import read_sample_ids
 from gpsl.consensus.log_segments import read_entries
 from gpsl.deployment.bundle import read_bundle_file
 from gpsl.deployment.provision import reissue_cluster
-from gpsl.errors import OLD_RUN_HINT
-from gpsl.ledger.commands import DiscardSealedWindows, DropSamples, RecordBuild, StartRun
+from gpsl.errors import OBSOLETE_RUN_ERROR, GpslError
+from gpsl.ledger.commands import CommitWindow, DiscardSealedWindows, RecordBuild, StartRun, decode_record
 from gpsl.ledger.replica_files import ReplicaFiles
+from gpsl.ledger.state import ClusterState
+from gpsl.model.export import read_state_dicts
+from gpsl.protocol.operator_messages import ContinueRun
+from gpsl.replica.coordinator.operator.continuation import plan_continuation
+from gpsl.storage.blobs import read_blob
 from tests.end_to_end.command import Simulation
-from tests.training.tasks import CLASSES, FEATURES, build_task
 
 DIRECTORY = Path(__file__).parent
-UNFINISHED_RUNS = sorted(path.parent for path in DIRECTORY.glob("*/continued"))
+UNFINISHED_RUNS = sorted(path.parent for path in DIRECTORY.glob("e5df9183*/continued"))
+OBSOLETE_RUNS = sorted(set(DIRECTORY.glob("*-unfinished")) - set(DIRECTORY.glob("e5df9183*")))
 RELEASES = sorted(path.parents[1] for path in DIRECTORY.glob("*/output/summary.json"))
 NEWEST_RELEASE = "e5df9183"
 CONTINUATION_TIMEOUT_S = 900
@@ -75,15 +78,6 @@ def continue_run(release, directory):
     return summary, result
 
 
-def measure_accuracy(weights, config):
-    task = build_task(config)
-    halves = OrderedDict(client=task.build_client_model(), server=task.build_server_model())
-    model = torch.nn.Sequential(halves)
-    model.load_state_dict(weights)
-    features = torch.randn(2000, FEATURES, generator=torch.Generator().manual_seed(0))
-    return (model(features).argmax(1) == features[:, :CLASSES].argmax(1)).float().mean()
-
-
 @parametrize_releases(RELEASES)
 def test_released_simulation_exports_the_same_model_and_passes_its_audit(release, tmp_path):
     simulation = Simulation(tmp_path)
@@ -112,7 +106,7 @@ def test_unfinished_run_continues_as_its_release_would(release, tmp_path, monkey
     summary, result = continue_run(release, tmp_path)
     expected_summary = json.loads((release / "continued" / "summary.json").read_text())
     cpu_classes = {record.build.cpu_class for record in result.list_commands(RecordBuild)}
-    may_discard = release.name == "30b5bc1-pipelined-unfinished" and len(cpu_classes) > 1
+    may_discard = release.name == "e5df9183-pipelined-unfinished" and len(cpu_classes) > 1
     if may_discard and (discards := result.list_commands(DiscardSealedWindows)):
         # Another processor may not reproduce the activations of the window that the release has sealed.
         for key in ("run_id", "borrowed_samples", "max_staleness_steps"):
@@ -130,60 +124,40 @@ def test_unfinished_run_continues_as_its_release_would(release, tmp_path, monkey
     assert_same_summary(summary, expected_summary, (*PRESERVED_KEYS, "max_staleness_steps", "batches_digest"))
     # Rounding differs between processors. Another window length or learning rate changes far more.
     expected_weights = safetensors.torch.load_file(release / "continued" / "model.safetensors")
-    if release.name == "72dc0bd-unfinished":  # Its integrated update had three times the Task's rate.
-        assert measure_accuracy(result.weights, {}) > measure_accuracy(expected_weights, {}) - 0.005
-        expected_weights = safetensors.torch.load_file(release / "current-model.safetensors")
     torch.testing.assert_close(result.weights, expected_weights, rtol=0, atol=1e-3)
 
 
-@pytest.mark.slow
-@pytest.mark.parametrize(
-    ("name", "sample_counts", "epochs", "released_accuracy"),
-    [("77b8ade-unfinished", [205, 150, 30], 2, 0.854), ("263f9ca-unfinished", [820, 600, 121], 4, 0.928)],
-)
-def test_unfinished_run_with_skipped_samples_goes_on_with_substitutes(
-    name, sample_counts, epochs, released_accuracy, tmp_path
-):
-    summary, result = continue_run(DIRECTORY / name, tmp_path)
-    assert summary["dropped_samples"] == 2 * epochs
-    assert measure_accuracy(result.weights, {}) > released_accuracy - 0.02
-    assert {command.is_substituted for command in result.list_commands(DropSamples)} == {False, True}
-    for epoch, (client, count) in itertools.product(range(epochs), enumerate(sample_counts)):
-        assert result.list_indices(epoch, client) == [i for i in range(count) if client or i not in (3, 17)]
-
-
-@pytest.mark.slow
-def test_unfinished_run_with_a_ramp_keeps_the_summary_of_its_release(tmp_path):
-    """`continued-summary.json` is that of a copy which the release finished with the samples unreadable."""
-    release = DIRECTORY / "263f9ca-unfinished"
-    summary, _ = continue_run(release, tmp_path)
-    expected_summary = json.loads((release / "continued-summary.json").read_text())
-    # That release committed the earlier windows in flight before it recorded an unreadable sample.
-    for event, expected in zip(
-        summary["membership_events"], expected_summary["membership_events"], strict=True
-    ):
-        assert 0 <= expected.pop("step") - event.pop("step") <= 24
-    assert_same_summary(summary, expected_summary, (*PRESERVED_KEYS, "max_staleness_steps"))
-
-
-@pytest.mark.slow
-@pytest.mark.timeout(CONTINUATION_TIMEOUT_S)
-@pytest.mark.parametrize("release", ["77b8ade", "72dc0bd"])
-def test_run_that_was_killed_during_its_trial_finishes(release, tmp_path):
-    summary, result = continue_run(DIRECTORY / f"{release}-trial-unfinished", tmp_path)
-    assert (summary["committed_steps"], summary["dropped_samples"]) == (10_002, 0)
-    assert measure_accuracy(result.weights, {"variant": "wide_server"}) > 0.9
-
-
-@pytest.mark.slow
-def test_run_that_was_killed_during_a_deferral_names_the_way_on_and_keeps_its_data(tmp_path):
-    copy_unfinished_run(
-        DIRECTORY / "72dc0bd-deferred-unfinished", simulation := Simulation(tmp_path), tmp_path
-    )
-    with simulation.start() as process:
-        assert OLD_RUN_HINT in simulation.wait_for_exit(process, 1)
-    output = simulation.output_directory
-    files = ReplicaFiles(output / "replicas" / "0")
-    write_ledger(output / "ledger", list(read_entries(files.consensus_directory, 1)))
+@pytest.mark.parametrize("release", OBSOLETE_RUNS, ids=lambda path: path.name)
+def test_unfinished_run_from_before_0_6_0_replays_audits_and_exports(release, tmp_path):
+    shutil.copytree(release, tmp_path, dirs_exist_ok=True)
+    output = tmp_path / "output"
+    files, state = ReplicaFiles(output / "replicas" / "0"), ClusterState()
+    entries = list(read_entries(files.consensus_directory, 1))
+    for entry in entries:
+        state.applied_index = entry.index
+        if entry.payload:
+            state.apply_command(decode_record(entry.payload).command, entry.payload)
+    assert read_state_dicts(memoryview(read_blob(files.consensus_directory, state.run.state_digest)))
+    with pytest.raises(GpslError, match="--initial-weights"):
+        plan_continuation(state.run, ContinueRun(bytes(16), 9, None, None))
+    write_ledger(output / "ledger", entries)
     result = audit_run(output / "ledger", output / "records")
-    assert result.passed and list(result.deferred_steps) == ["2"]
+    failed_promises = [verdict.promise for verdict in result.verdicts if verdict.status == "failed"]
+    assert failed_promises == ["P1"] * ("skipped-backward" in release.name)
+    assert list(result.skipped_backward_windows) == [6, 7, 8, 9] * ("skipped-backward" in release.name)
+    assert "2" in result.deferred_steps or "deferred" not in release.name
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("name", ["263f9ca", "72dc0bd-deferred", "e987dbab-store"])
+def test_unfinished_run_from_before_0_6_0_names_the_way_on_and_commits_no_step(name, tmp_path):
+    release = DIRECTORY / f"{name}-unfinished"
+    copy_unfinished_run(release, simulation := Simulation(tmp_path), tmp_path)
+    with simulation.start() as process:
+        assert OBSOLETE_RUN_ERROR in simulation.wait_for_exit(process, 1)
+    assert count_commits(tmp_path) == count_commits(release)
+
+
+def count_commits(directory):
+    entries = read_entries(directory / "output" / "replicas" / "0" / "consensus", 1)
+    return sum(isinstance(decode_record(e.payload).command, CommitWindow) for e in entries if e.payload)

@@ -36,18 +36,6 @@ def test_every_row_of_every_step_is_compared(changed_row):
     assert seal_run(build_seal()).matches_seal(build_seal(changed_row)) == (changed_row is None)
 
 
-def test_seal_with_only_the_last_step_still_matches():
-    run = seal_run(build_seal(step_count=1))
-    assert run.matches_seal(build_seal()) and not run.matches_seal(build_seal(changed_row=-1))
-
-
-def test_accepted_code_ends_the_match_of_a_seal_without_checksums():
-    run = seal_run(commands.SealWindow(0, commands.UNKNOWN_ATTEMPT, STEP_COUNT, b"", b""))
-    assert run.matches_seal(build_seal())
-    apply_run_command(run, commands.RecordBuild(0, 0, replace(BUILD, task_digest="b")), b"")
-    assert run.continued_window_limit == 1 and not run.matches_seal(build_seal())
-
-
 @pytest.mark.parametrize(
     ("build_fields", "is_changed"), [({"task_digest": "b"}, True), ({"release": "9.0.0"}, False)]
 )

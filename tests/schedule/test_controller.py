@@ -93,15 +93,6 @@ def test_trial_that_cannot_measure_fails():
     assert "no gradients" in create_controller(TRIAL, TOTAL_STEPS).finish_window(70_000, [1])
 
 
-@pytest.mark.parametrize("total_steps", [TOTAL_STEPS // 2, 2 * TOTAL_STEPS])
-def test_stored_continuation_ends_an_open_trial_without_abandoning_the_run(total_steps):
-    controller = create_controller(TRIAL, total_steps)
-    controller.state = create_controller(TRIAL, TOTAL_STEPS).state
-    controller.handle_continuation(300, TOTAL_STEPS)
-    assert controller.finish_window(400, [1]) is None
-    assert controller.get_schedule(400) == create_controller(AUTOMATIC, total_steps).get_schedule(400)
-
-
 @pytest.mark.parametrize("is_continued", [False, True])
 def test_steps_beyond_a_passed_trial_get_the_ordinary_schedule(is_continued):
     controller, _, failure = run_trial(CONVERGED)

@@ -136,10 +136,8 @@ class RunState(msgspec.Struct):
     """The samples of discarded sealed windows, in all epochs."""
     leaving_clients: set[int] = set()
     """The clients that announced their departure while the run was finished."""
-    unpaused_step_limit: int = 0
-    """A window that starts before this step may have opened before `pause_step` was last set."""
-    skipped_window_limit: int = 0
-    """One more than the last window of any `SkipBackward`, until a `RestoreBackward`."""
+    is_obsolete: bool = False
+    """See `StartRun`."""
     inventories: dict[int, list[commands.RecordedInventory]] = {}
     """By client, for consecutive epochs from `next_epoch_index` on."""
     recounts: dict[int, bytes] = {}
@@ -171,11 +169,6 @@ class RunState(msgspec.Struct):
     @property
     def first_unsealed_window(self) -> int:
         return self.window_count + len(self.sealed_windows)
-
-    @property
-    def has_skipped_windows(self) -> bool:
-        """Whether release 0.3.0 has removed the backward phase of an uncommitted window."""
-        return self.skipped_window_limit > self.window_count
 
     @property
     def is_finished(self) -> bool:
@@ -426,25 +419,23 @@ class RunState(msgspec.Struct):
             cursor = selection.end
         return selections
 
+    @property
+    def last_sealed_step(self) -> int:
+        return self.step_count + sum(seal.step_count for seal in self.sealed_windows)
+
     def get_seal(self, window: int) -> commands.SealWindow | None:
         offset = window - self.window_count
         return self.sealed_windows[offset] if offset < len(self.sealed_windows) else None
 
     def has_changed_task_since(self, seal: commands.SealWindow) -> bool:
-        """False for a seal without checksums, which no repetition matches after such a change."""
-        is_continued = seal.window_index < self.continued_window_limit
-        return is_continued and self.has_changed_rates and seal.attempt != commands.UNKNOWN_ATTEMPT
+        return seal.window_index < self.continued_window_limit and self.has_changed_rates
 
     def matches_seal(self, repetition: commands.SealWindow) -> bool:
         """Return whether `repetition` agrees with the window's committed seal."""
         seal = self.get_seal(repetition.window_index)
         if seal is None:
             return True
-        if seal.attempt == commands.UNKNOWN_ATTEMPT:
-            is_continued = seal.window_index < self.continued_window_limit
-            is_changed = self.has_changed_rates or seal.step_count != repetition.step_count
-            return not (seal.has_changed_rows or (is_continued and is_changed))
-        has_same_gradients = repetition.gradient_checksum.startswith(seal.gradient_checksum)
+        has_same_gradients = repetition.gradient_checksum == seal.gradient_checksum
         return has_same_gradients and seal.input_checksum == repetition.input_checksum
 
     def passes_checkpoint(self, completed_steps: int) -> bool:

@@ -287,6 +287,7 @@ class ClusterState(msgspec.Struct):
             command.initial_weights_digest,
             command.pause_step,
             chain_hash=command.run_id,
+            is_obsolete=command.is_obsolete,
         )
         if previous is None:
             return Effects()

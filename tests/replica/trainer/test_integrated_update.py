@@ -62,7 +62,7 @@ def test_single_steps_without_delay_equal_the_optimizer(name, max_norm, cycles_m
     torch.testing.assert_close(flatten_weights(model), flatten_weights(expected))
 
 
-def test_bias_corrections_of_state_format_3_continue():
+def test_bias_corrections_survive_a_restore():
     model, expected = nn.Linear(4, 4, bias=False), nn.Linear(4, 4, bias=False)
     expected.load_state_dict(model.state_dict())
     update, optimizer = (
@@ -73,9 +73,7 @@ def test_bias_corrections_of_state_format_3_continue():
         expected.weight.grad = torch.randn(4, 4)
         update.apply_gradients({model.weight: expected.weight.grad}, WindowStep(step, 1, 1, [0.001], 64))
         optimizer.step()
-        tree = update.save_state()
-        del tree[0]["momentum_exponent"], tree[0]["square_exponent"]
-        update.load_state({0: tree[0] | {"momentum_weight": 1 - 0.9**step, "square_weight": 1 - 0.999**step}})
+        update.load_state(update.save_state())
     torch.testing.assert_close(model.weight, expected.weight)
 
 

@@ -79,11 +79,6 @@ class DatasetSource:
         return getattr(method, "__func__", method) is not Task.load_validation_dataset
 
     @property
-    def has_stored_split(self) -> bool:
-        """Whether `load_dataset` stores a random split. Only the load of an epoch above 0 detects that."""
-        return self.is_split_random and not self._is_validation_random
-
-    @property
     def call_count(self) -> int:
         """Counts this client's calls of either dataset method, and other clients' calls of `load_dataset`."""
         return self.engine.load_count + self._validation_call_count

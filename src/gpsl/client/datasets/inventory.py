@@ -16,7 +16,6 @@ from gpsl.client.datasets.manifest import (
 from gpsl.client.datasets.open_epochs import EpochData, OpenEpochs
 from gpsl.client.datasets.sample_list import SampleListChangedError
 from gpsl.client.datasets.sample_loader import MIN_ROWS_FOR_OUTAGE
-from gpsl.client.former_runs import check_former_split
 from gpsl.client.passes.chunks import preload_tail
 from gpsl.errors import SAMPLE_LIST_CHANGED, DataError
 from gpsl.ledger.commands import Allocation
@@ -127,8 +126,6 @@ class InventoryTaker:
         data = epochs.data_by_epoch.get(request.epoch) if request.request_id == self._request_id else None
         if not data or (request.confirmation_count > self._confirmation_count and data.may_be_outdated()):
             data = epochs.load_epoch(request.epoch)
-        if previous and (previous.epoch < data.epoch or previous.head_count):
-            check_former_split(self._source, previous)
         # The epoch after the last one only lends samples to the last step, so it may be empty.
         is_lender = request.epoch >= self._source.engine.training.epochs
         is_empty = not epochs.select_epoch(data).loader.row_count and not is_lender

@@ -31,7 +31,6 @@ from gpsl.client.datasets.sample_ids import DatasetListing
 from gpsl.client.datasets.sample_list import SampleListChangedError
 from gpsl.client.datasets.sample_loader import MIN_ROWS_FOR_OUTAGE, SampleLoader
 from gpsl.client.datasets.sample_versions import hash_sample_versions
-from gpsl.client.former_runs import check_former_call_order, check_former_split
 from gpsl.client.passes.inputs import hash_batch
 from gpsl.client.passes.pass_cache import ChunkKey
 from gpsl.client.state_file import StateFile
@@ -163,8 +162,6 @@ class OpenEpochs:
 
     def load_epoch(self, epoch: int, allocation: Allocation | None = None) -> EpochData:
         """Load, list and select `epoch`. The manifest of `allocation` can save a pass over its samples."""
-        if not self.data_by_epoch:
-            check_former_call_order(self.source)
         data, started_at = EpochData(epoch), time.monotonic()
         with track_unavailable_paths() as paths:
             self._open_dataset(data)
@@ -356,7 +353,6 @@ class OpenEpochs:
             self.select_epoch(data)
 
     def _apply_allocation(self, data: EpochData, allocation: Allocation) -> None:
-        check_former_split(self.source, allocation)
         known = [(data.allocation, data.committed_list.manifest)] if data.allocation else []
         known += [data.inventory] if data.inventory else []
         manifest = next(

@@ -158,9 +158,16 @@ def decode_record(payload: bytes) -> Record:
         raise GpslError(f"a ledger entry is not of format 1 to {LEDGER_FORMAT_VERSION}: {error}") from error
     if not 1 <= record.format_version <= LEDGER_FORMAT_VERSION:
         raise GpslError(f"a ledger entry has format {record.format_version}; upgrade gpsl to read it")
-    if record.format_version < 5:
-        return msgspec.structs.replace(record, command=_upgrade_command(record.command))
-    return record
+    command = _upgrade_command(record.command) if record.format_version < 5 else record.command
+    if record.format_version < 7:
+        command = _mark_obsolete_run(command)
+    return record if command is record.command else msgspec.structs.replace(record, command=command)
+
+
+def _mark_obsolete_run(command: Command) -> Command:
+    if isinstance(command, QueueRun):
+        return msgspec.structs.replace(command, start=_mark_obsolete_run(command.start))
+    return msgspec.structs.replace(command, is_obsolete=True) if isinstance(command, StartRun) else command
 
 
 def _upgrade_command(command: Command) -> Command:

@@ -51,6 +51,8 @@ class StartRun(BaseCommand, frozen=True, tag="StartRun"):
     predecessor: Predecessor | None = None
     suspends_training_run: bool = False
     """Whether the last training run can be reopened afterwards. From format 7 on, an evaluation sets it."""
+    is_obsolete: bool = False
+    """Whether a release before 0.6.0 created the run. `decode_record` sets it. Such a run never trains."""
 
 
 class ReopenRun(BaseCommand, frozen=True, tag="ReopenRun"):

@@ -52,9 +52,7 @@ class SealWindow(BaseCommand, frozen=True, tag="SealWindow"):
     input_checksum: bytes
     """Of its activations and labels."""
     gradient_checksum: bytes
-    """Of its last step's activation gradients, followed by that of the earlier ones, which 0.5.0 omitted."""
-    has_changed_rows: bool = False
-    """Whether 0.3.0 may have summed it with other rows. No repetition matches such a seal."""
+    """Of its last step's activation gradients, followed by that of the earlier ones."""
 
 
 class UnsealWindows(BaseCommand, frozen=True, tag="UnsealWindows"):

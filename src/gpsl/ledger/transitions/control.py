@@ -9,8 +9,6 @@ from gpsl.settings import RateChange
 
 
 def set_pause_step(run: RunState, step: int | None, error: str) -> None:
-    for start in filter(run.may_open_window, run.list_planned_steps()[:-1]):
-        run.unpaused_step_limit = max(run.unpaused_step_limit, start + 1)
     run.pause_step, run.error = step, error
 
 

@@ -7,12 +7,10 @@ from gpsl.ledger.run_state import RunState
 
 def skip_backward(run: RunState, windows: list[int]) -> None:
     _set_backward_phase(run, windows, trains_client=False)
-    run.skipped_window_limit = max(run.skipped_window_limit, max(windows, default=-1) + 1)
 
 
 def restore_backward(run: RunState, windows: list[int]) -> None:
     _set_backward_phase(run, windows, trains_client=True)
-    run.skipped_window_limit = 0
 
 
 def _set_backward_phase(run: RunState, windows: list[int], trains_client: bool) -> None:

@@ -36,7 +36,6 @@ from gpsl.replica.coordinator.prefetch.store import RowStore
 from gpsl.replica.coordinator.run_leader import RunLeader
 from gpsl.replica.coordinator.run_queue import RunQueue
 from gpsl.replica.coordinator.session_events import handle_session_event
-from gpsl.replica.coordinator.step.inherited_seals import seal_inherited_windows
 from gpsl.replica.coordinator.step.spans import Spans
 from gpsl.replica.coordinator.task_preparation import TaskPreparation
 from gpsl.replica.coordinator.trainer_replies import handle_trainer_reply
@@ -421,7 +420,6 @@ class Coordinator:
         if output.role == "leader" and self.leadership.proposer is None:
             proposer = self.leadership.begin_term(output.term)
             revoked_clients = self.certificates.begin_term(proposer, self._initial_roster)
-            seal_inherited_windows(proposer)
             exclude_revoked_clients(proposer, None, revoked_clients)
             depart_leaving_clients(proposer, None)
 

@@ -11,7 +11,7 @@ from collections.abc import Iterable, Iterator
 
 from msgspec.structs import replace
 
-from gpsl.errors import OLD_RUN_HINT
+from gpsl.errors import OBSOLETE_RUN_ERROR, OLD_RUN_HINT
 from gpsl.ledger import commands
 from gpsl.replica.coordinator.abandonment import plan_successor
 from gpsl.replica.coordinator.activity import ActivityRecorder
@@ -314,8 +314,6 @@ class RunLeader:
         if phase in (LeaderPhase.READY, LeaderPhase.INVENTORY):
             if problem := self._describe_model_mismatch():
                 self.fail_run(problem)
-            elif self.run.has_skipped_windows:
-                self.fail_run(f"gpsl 0.3.0 has planned steps without a client-side update, so {OLD_RUN_HINT}")
             elif self.run.deferrals:
                 name = self.proposer.proposed.clients[min(self.run.deferrals)].name
                 self.fail_run(
@@ -374,12 +372,11 @@ class RunLeader:
 
     def _describe_model_mismatch(self) -> str:
         run = self.run
+        if run.is_obsolete:
+            return OBSOLETE_RUN_ERROR
         if run.initialization is None or run.initialization.fingerprint == self._prepared.fingerprint:
             return ""
-        problem = "the leader's Task builds a different client model than the one this run started with"
-        if run.settings.has_independent_seeds:
-            return problem
-        return f"{problem}. If the Task is unchanged, gpsl 0.2.0 ordered its layers, and {OLD_RUN_HINT}"
+        return "the leader's Task builds a different client model than the one this run started with"
 
     def _apply_training_hours(self) -> None:
         self.resumes_at = self._hours.find_next_start(self.environment.get_wall_time())

@@ -184,7 +184,9 @@ class TaskPreparation:
                 "tzdata here, or choose another zone with `gpsl run set cluster.time_zone=ZONE`"
             )
         recorded = run and (run.build or run.predecessor_build)
-        if not (run and recorded and build) or run.is_finished or build.has_same_arithmetic(recorded):
+        if not (run and recorded and build) or run.is_finished or run.is_obsolete:
+            return ""
+        if build.has_same_arithmetic(recorded):
             return ""
         without_task = msgspec.structs.replace(build, task_digest="", data_digests={})
         if not (run.initialization or run.predecessor_build) and without_task.has_same_arithmetic(recorded):
@@ -195,7 +197,7 @@ class TaskPreparation:
         )
 
     def has_other_evaluation_code(self) -> bool:
-        """Return whether a final evaluation is due, and needs other code. 0.3.0 recorded no digest."""
+        """Return whether a final evaluation is due, and needs other code."""
         run, prepared = self._leadership.latest_state.run, self.prepared
         if not (run and run.is_finished and run.build and prepared and self.build):
             return False

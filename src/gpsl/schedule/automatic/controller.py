@@ -1,7 +1,6 @@
 """The automatic schedule's controller, which follows `staleness.py` within the run's limits."""
 
 from gpsl.schedule.automatic.staleness import (
-    MAX_ROUND_FACTOR,
     compute_max_staleness,
     compute_rate_limit,
     compute_staleness,
@@ -23,12 +22,8 @@ class AutomaticController(ScheduleController):
 
     def restrict_schedule(self, training: TrainingSettings, has_plain_optimizer: bool) -> bool:
         state, pipeline = self.state, self._pipeline
-        if not training.client_training_fraction:  # Release 0.2.0 stored a last step for every run.
-            state.client_training_steps = None
         if pipeline.is_integrated and not has_plain_optimizer:
             state.exact_reason = f"exact training, because {MODIFIED_OPTIMIZER_REASON}"
-        if pipeline.client_update == "integrated" and pipeline.round_factor >= MAX_ROUND_FACTOR:
-            state.exact_reason = LARGE_CLIENT_REASON  # Release 0.3.0 gave such a half stale windows.
         return bool(state.exact_reason)
 
     def get_training_schedule(self, completed_steps: int) -> WindowSchedule:

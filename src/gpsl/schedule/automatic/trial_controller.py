@@ -50,9 +50,7 @@ class TrialController(AutomaticController):
 
     def handle_continuation(self, completed_steps: int, previous_total_steps: int) -> None:
         super().handle_continuation(completed_steps, previous_total_steps)
-        added_steps = self._total_steps - previous_total_steps
-        # Only release 0.3.0 accepted another length before the verdict, and the trial's plan no longer fits.
-        if added_steps > 0 or (added_steps and self.open_trial):
+        if self._total_steps > previous_total_steps:
             self.state.trial = None
 
     def get_update_scale(self, step: float) -> float:

@@ -24,7 +24,6 @@ from gpsl.replica.coordinator.membership.sessions import Sessions
 from gpsl.replica.coordinator.membership.timeouts import ClientTimers, get_departure_limit_s
 from gpsl.replica.coordinator.operator.continuation import compute_return_horizon
 from gpsl.replica.coordinator.proposer import Proposer
-from gpsl.replica.coordinator.step.inherited_seals import get_last_sealed_step
 from gpsl.replica.coordinator.step.row_changes import RowChanges
 
 logger = logging.getLogger(__name__)
@@ -174,7 +173,7 @@ class Membership:
         if needs_departure():
             self._changes.submit_change(depart_client)
             if leave.reason == "announced" and self._changes.repeats_sealed_windows:
-                self._sessions.send_request(client, wire.LeavePostponed(get_last_sealed_step(self._run)))
+                self._sessions.send_request(client, wire.LeavePostponed(self._run.last_sealed_step))
 
     def offer_return(self, client: int) -> None:
         """A client that the pending epoch counts on gets no offer, whose failure would discard its work."""

@@ -10,7 +10,7 @@ from collections.abc import Collection
 import numpy as np
 from msgspec.structs import replace
 
-from gpsl.errors import GpslError
+from gpsl.errors import OBSOLETE_RUN_ERROR, GpslError
 from gpsl.ledger.commands import (
     AdmitClient,
     Allocation,
@@ -38,6 +38,8 @@ def plan_continuation(
         )
     if run is None or run.epoch is None or run.is_stopped:
         raise GpslError("no run can continue: it must have opened an epoch, and must not be stopped")
+    if run.is_obsolete:
+        raise GpslError(OBSOLETE_RUN_ERROR)
     if not (run.is_paused or run.is_finished):
         raise GpslError("the run is training; `gpsl run pause` pauses it first")
     training, total_steps = run.settings.training, run.total_steps
@@ -57,7 +59,6 @@ def plan_continuation(
         )
     factor = request.learning_rate_factor or run.learning_rate_factor
     replans_windows = total_steps > run.total_steps and not run.planned_windows[-1].trains_client
-    # Release 0.3.0 planned up to an epoch of windows without a backward phase for an upgraded run.
     replans_windows |= not any(window.trains_client for window in run.planned_windows)
     return ContinueRun(request.request_id, epochs, max_steps, total_steps, factor, replans_windows)
 

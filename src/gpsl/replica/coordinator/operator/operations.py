@@ -21,11 +21,6 @@ from gpsl.replica.coordinator.operator.run_requests import (
 )
 from gpsl.replica.coordinator.proposer import Proposer
 from gpsl.replica.coordinator.run_leader import RunLeader
-from gpsl.replica.coordinator.step.inherited_seals import (
-    build_discard_error,
-    get_last_sealed_step,
-    has_inherited_seals,
-)
 from gpsl.replica.coordinator.step.row_changes import build_invalidated_range
 from gpsl.replica.coordinator.step.seals import count_unchanged_windows, plan_discard
 from gpsl.settings import check_cluster_changes
@@ -95,15 +90,6 @@ def _exclude_clients(
     run = proposer.proposed.run
     assert run
     clients = [client for client in clients if not is_excluded_by_operator(run.departures.get(client))]
-    if (
-        reason == "operator"
-        and has_inherited_seals(run)
-        and not (run.error or run.pause_step == get_last_sealed_step(run))  # They may be unable to commit.
-        and not (run_leader and run_leader.changes.seals.guarded_loss)
-        and _count_kept_windows(run, clients) < len(run.sealed_windows)
-    ):
-        alternative = "Between that resumption and its pause, the repeated drop discards them"
-        raise build_discard_error(run, "this drop", alternative)
     _discard_sealed_windows(clients, operator, proposer, run_leader)
     if run_leader:
         run_leader.membership.record_max_sample_counts()
@@ -172,11 +158,6 @@ def _propose_commands(
             propose_deletion(request, operator, proposer)
         case api.ContinueRun():
             continuation = plan_continuation(state.run, request, _list_revoked_clients(state))
-            if state.run and has_inherited_seals(state.run) and _changes_only_length(state.run, continuation):
-                alternative = "With another --lr-factor, it applies at once and discards them"
-                if continuation.max_steps and continuation.max_steps <= get_last_sealed_step(state.run):
-                    alternative += ". After those steps, `gpsl run stop` replaces this --max-steps"
-                raise build_discard_error(state.run, "another --epochs or --max-steps", alternative)
             _propose_continuation(continuation, operator, proposer, run_leader)
         case api.ChangeSettings() if state.run and not state.run.is_stopped:  # A finished run may continue.
             _propose_settings(request, state.run, operator, proposer)
@@ -259,12 +240,6 @@ def _is_for_run(request: api.RunRequest, run: RunState | None) -> bool:
     if run is None or request.run_id is None:
         return True
     return request.run_id in (run.run_id.hex(), run.predecessor and run.predecessor.run_id)
-
-
-def _changes_only_length(run: RunState, continuation: commands.ContinueRun) -> bool:
-    """Another factor is not refused, because the sealed windows may diverge at the current one."""
-    has_same_factor = continuation.learning_rate_factor == run.learning_rate_factor
-    return has_same_factor and continuation.update_settings(run.settings) != run.settings
 
 
 def exclude_revoked_clients(

@@ -83,8 +83,7 @@ class Seals:
             index, holder = window.spec.window, window.key_holder
             if holder not in self._sessions:
                 return
-            is_inherited = (seal := run.get_seal(index)) and seal.attempt == commands.UNKNOWN_ATTEMPT
-            if index == run.first_unsealed_window or (is_inherited and run.matches_seal(window.seal)):
+            if index == run.first_unsealed_window:
                 if not may_seal or run.is_finished or not run.may_open_window(window.spec.completed_steps):
                     return
                 self._uncommitted_seals[index] += 1
@@ -194,8 +193,6 @@ class Seals:
 
 
 def _describe_change(run: RunState, repetition: commands.SealWindow) -> str:
-    if any(seal.has_changed_rows for seal in run.sealed_windows):
-        return "gpsl 0.3.0 has changed their rows"
     if (seal := run.get_seal(repetition.window_index)) and seal.input_checksum == repetition.input_checksum:
         return "the server half now computes other gradients for them"
     return "a client now sends other activations or labels for them"

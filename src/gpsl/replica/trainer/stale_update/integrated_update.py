@@ -185,11 +185,6 @@ class IntegratedUpdate:
 
     def load_state(self, tree: Mapping[int, Any]) -> None:
         self._states = msgspec.convert(tree, dict[int, _BlockState])
-        for index, state in self._states.items():
-            betas = self._optimizer.param_groups[self._blocks[index].group_index].get("betas")
-            if betas and "square_weight" in tree[index]:  # State format 3 has the bias corrections.
-                state.momentum_exponent = _compute_exponent(1 - tree[index]["momentum_weight"], betas[0])
-                state.square_exponent = _compute_exponent(1 - tree[index]["square_weight"], betas[1])
 
     def _update_block(
         self, index: int, gradient: torch.Tensor, noise: torch.Tensor, window: WindowStep

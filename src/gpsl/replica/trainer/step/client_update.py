@@ -9,7 +9,7 @@ from typing import Any
 import msgspec
 import torch
 
-from gpsl.errors import OLD_RUN_HINT, TaskError
+from gpsl.errors import TaskError
 from gpsl.replica.trainer.optimizers.parameter_groups import Gradients
 from gpsl.replica.trainer.stale_update.updater import StaleUpdater
 from gpsl.replica.trainer.state.model_half import ModelHalf
@@ -81,17 +81,9 @@ class ClientUpdater:
         }
 
     def load_state(self, tree: dict[str, Any]) -> None:
-        controller, saved = self._controller, tree["controller"]
-        self._is_replanned = "peak_rate" not in saved  # An earlier release chose the committed schedule.
-        if "integrator" in tree:
-            controller.load_state(saved)
-            self._stale_updater.load_state(tree)
-        else:  # State format 2 has the statistics of another update and schedule.
-            controller.state.client_training_steps = saved["client_training_steps"]
-            if saved["mode"] == "exact":
-                controller.state.exact_reason = saved["reason"]
-        if controller.state.exact_reason and tree.get("initial_state"):
-            raise TaskError(f"gpsl 0.2.0 has reset only one half after a failed trial, so {OLD_RUN_HINT}")
+        self._controller.load_state(tree["controller"])
+        self._stale_updater.load_state(tree)
+        self._is_replanned = False
         self._restrict_schedule()
 
     def apply_rate_change(self, change: RateChange) -> None:
