@@ -40,7 +40,9 @@ class ImageTask(gpsl.Task):
         return torch.optim.Adam(parameters, lr=self.config["learning_rate"])
 
     def compute_loss(self, outputs, labels):
-        return compute_masked_bce_loss(outputs, labels)
+        loss = compute_masked_bce_loss(outputs, labels)
+        self.log_value("twice <loss>", 2 * loss)
+        return loss
 
     def load_dataset(self, client):
         return load_images(client.data_dir, "labels.csv", self.config["classes"])

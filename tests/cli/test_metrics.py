@@ -105,6 +105,8 @@ def test_run_stops_early_and_continues_and_its_history_is_shown(deployment, tmp_
     assert scalars["validation/loss", 20] == pytest.approx(losses[20])
     assert scalars["clients_loss/South", 20] == pytest.approx(south_loss)
     assert scalars["training/loss", 50] == pytest.approx(deployment.get_status()["run"]["mean_loss"])
+    assert scalars["logged/twice <loss>", 50] == pytest.approx(2 * scalars["training/loss", 50])
+    assert "twice &lt;loss&gt;" in report
 
 
 @pytest.mark.slow

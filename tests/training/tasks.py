@@ -230,17 +230,16 @@ class ClientDataset(Dataset):
 
 
 class ConfigurableTask(gpsl.Task):
-    call_count = 0
-
     def __init__(self):
         self.raise_if_failing("__init__")
         self.variant = (VARIANTS | INVALID_VARIANTS)[self.config.get("variant", "mlp")]
 
     def raise_if_failing(self, method_name):
         is_failing = self.config.get("failing_method") == method_name
-        if is_failing and self.call_count >= self.config.get("successful_calls", 0):
-            raise RuntimeError(f"injected failure in {method_name}")
-        self.call_count += is_failing
+        if is_failing:  # A dataset method may only add attributes, so the count has no initial one.
+            self.call_count = getattr(self, "call_count", 0) + 1
+            if self.call_count > self.config.get("successful_calls", 0):
+                raise RuntimeError(f"injected failure in {method_name}")
 
     def build_half(self, build_model):
         with torch.random.fork_rng(devices=[]):

@@ -26,6 +26,7 @@ from gpsl.model.splitting.model_part import list_aliases, list_model_parts
 from gpsl.model.task import Task
 from gpsl.model.task_modules import TASK_MODULES
 from gpsl.model.tensors import get_state_tensors
+from gpsl.model.value_log import ValueLog
 from gpsl.settings import RunSettings, decode_task_value, split_task_name
 from gpsl.working_directory import get_start_directory
 
@@ -83,7 +84,7 @@ def load_task(settings: RunSettings) -> Task:
     with convert_task_errors(f"constructing task {name!r}"), TASK_MODULES.record_data_files(name):
         task = task_class.__new__(task_class)
         task.config, task.training_settings = decode_task_value(settings.task), settings.training
-        task._run_settings = settings
+        task._run_settings, task._value_log = settings, ValueLog()
         task.__init__()  # type: ignore[misc]
     return task
 

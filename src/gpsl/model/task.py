@@ -13,6 +13,7 @@ from torch.optim.lr_scheduler import LRScheduler
 from torch.utils.data import ConcatDataset, Dataset, Subset
 
 from gpsl.model.metrics import compute_default_metrics
+from gpsl.model.value_log import ValueLog
 from gpsl.settings import PipelineSettings, RunSettings, TrainingSettings
 
 
@@ -48,6 +49,8 @@ class Task(ABC):
 
     _run_settings: RunSettings = RunSettings()
     """For the properties of a stored run that its models depend on."""
+
+    _value_log: ValueLog | None = None
 
     @abstractmethod
     def build_client_model(self) -> torch.nn.Module:
@@ -114,6 +117,14 @@ class Task(ABC):
     def compute_metrics(self, outputs: Any, labels: torch.Tensor) -> dict[str, float]:
         """Return validation metrics: by default accuracy, or per-class AUROC for label vectors."""
         return compute_default_metrics(outputs, labels)
+
+    def log_value(self, name: str, value: torch.Tensor | float) -> None:
+        """Record a number of this training step for `gpsl report` and TensorBoard, as a mean for each commit.
+
+        It has no effect in validation, in the checks, or in a step that does not commit.
+        """
+        if self._value_log:
+            self._value_log.add_value(name, value)
 
     def state_dict(self) -> dict[str, Any]:
         """Return the training state that gpsl cannot restore by itself, as tensors and plain values.

@@ -39,6 +39,7 @@ COMMIT_DTYPE = np.dtype(
         ("first_checksum_offset", np.int64),
     ]
 )
+LOGGED_VALUE_DTYPE = np.dtype([("value", float), ("completed_steps", np.int64), ("time", float)])
 
 
 class LoggedCommand(NamedTuple):
@@ -111,6 +112,8 @@ class History:
     step_count: int = 0
     commits: SpillArray = dataclasses.field(default_factory=lambda: SpillArray(COMMIT_DTYPE))
     """Indexed by window."""
+    logged_values: dict[str, SpillArray] = dataclasses.field(default_factory=dict)
+    """By name, the records of `LOGGED_VALUE_DTYPE`."""
     chain: RecomputedChain = dataclasses.field(default_factory=RecomputedChain)
     row_clients: SpillArray = dataclasses.field(default_factory=lambda: SpillArray(CLIENT_DTYPE))
     row_positions: SpillArray = dataclasses.field(default_factory=lambda: SpillArray(UINT32))

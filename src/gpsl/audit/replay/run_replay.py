@@ -9,9 +9,10 @@ from gpsl.audit.checks.admission_check import is_missed_count_plausible
 from gpsl.audit.checks.strata import Strata
 from gpsl.audit.replay.deferral_totals import MAX_TOTAL_FRACTION
 from gpsl.audit.replay.epoch_replay import CLIENT_DTYPE, UINT32, Array, EpochReplay, ReplayError
-from gpsl.audit.replay.history import COMMIT_DTYPE, History, LoggedCommand, RunLog
+from gpsl.audit.replay.history import COMMIT_DTYPE, LOGGED_VALUE_DTYPE, History, LoggedCommand, RunLog
 from gpsl.audit.replay.schedule_replay import ScheduleReplay
 from gpsl.audit.result import Drop, DropKind, Findings, format_names
+from gpsl.audit.spill import SpillArray
 from gpsl.ledger import commands
 from gpsl.ledger.early_stopping import EarlyStopping
 
@@ -254,6 +255,11 @@ class _RunReplay:
             window.first_checksum_offset,
         )
         history.commits.append_items(np.array(commit, COMMIT_DTYPE))
+        for name, value in window.logged_values.items():
+            if name not in history.logged_values:
+                history.logged_values[name] = SpillArray(LOGGED_VALUE_DTYPE)
+            record = value, history.step_count, logged.time
+            history.logged_values[name].append_items(np.array(record, LOGGED_VALUE_DTYPE))
         assert history.schedule
         history.schedule.apply_command(window)
         self._append_link(window.attempt, window.weights_digest, logged.digest)

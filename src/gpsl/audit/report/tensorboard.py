@@ -1,4 +1,4 @@
-"""Writes a run's loss and validation history as TensorBoard event files."""
+"""Writes a run's loss, logged values and validation history as TensorBoard event files."""
 
 import contextlib
 from collections.abc import Iterator
@@ -33,6 +33,9 @@ def _iterate_scalars(history: History) -> Iterator[tuple[str, float, int, float 
     for commits in history.commits.iterate_chunks():
         for loss, step, time in commits[["mean_loss", "completed_steps", "time"]].tolist():
             yield "training/loss", loss, step, time
+    for name, records in history.logged_values.items():
+        for chunk in records.iterate_chunks():
+            yield from ((f"logged/{name}", value, step, time) for value, step, time in chunk.tolist())
     steps, times = map(history.commits.read_field, ("completed_steps", "time"))
     for evaluation in history.evaluations:
         time = next(iter(times[steps == evaluation.step].tolist()), None)

@@ -54,7 +54,9 @@ def create_progress_section(history: History) -> list[Element]:
             f" After step {step:,}, an operator continued the run with epochs = {command.epochs} and "
             f"{command.learning_rate_factor:g} times the Task's learning rates."
         )
-    return [create_element("div", loss_chart.figure, rate_chart.figure, class_="columns"), create_note(text)]
+    charts = [loss_chart, rate_chart, *(_create_value_chart(history, name) for name in history.logged_values)]
+    rows = ([chart.figure for chart in charts[index : index + 2]] for index in range(0, len(charts), 2))
+    return [*(create_element("div", *figures, class_="columns") for figures in rows), create_note(text)]
 
 
 def create_schedule_section(history: History) -> list[Element]:
@@ -177,6 +179,19 @@ def _create_loss_chart(history: History) -> Chart:
         "Training loss",
         Axis.from_range("step", 0, steps[-1]),
         Axis.from_range("loss", min(values), max(values)),
+    )
+    chart.add_line(points)
+    return chart
+
+
+def _create_value_chart(history: History, name: str) -> Chart:
+    """Each point is the mean of consecutive commits."""
+    values, steps = map(history.logged_values[name].read_field, ("value", "completed_steps"))
+    groups = np.array_split(np.arange(len(values)), min(len(values), _LOSS_POINTS))
+    points = [(steps[x[-1]], mean) for x in groups if math.isfinite(mean := sum(values[x].tolist()) / len(x))]
+    means = [0.0] + [mean for _, mean in points]
+    chart = Chart(
+        name, Axis.from_range("step", 0, history.step_count), Axis.from_range("", min(means), max(means))
     )
     chart.add_line(points)
     return chart

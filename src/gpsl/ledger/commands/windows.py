@@ -32,6 +32,8 @@ class CommitWindow(BaseCommand, frozen=True, tag="CommitWindow"):
     """The distinct blobs that the blob `state_digest` refers to. The entry adds a reference to each."""
     first_checksum_offset: int = 0
     """The offset that `row_checksum` gives to the window's first row."""
+    logged_values: dict[str, float] = {}
+    """By name, the mean of what `Task.log_value` has received in these steps."""
 
 
 class RescaleGradients(BaseCommand, frozen=True, tag="RescaleGradients"):

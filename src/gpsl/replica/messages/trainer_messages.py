@@ -6,6 +6,7 @@ import msgspec
 
 from gpsl.ledger.commands import Build, RecordEvaluation
 from gpsl.ledger.layout import Layout, RowType
+from gpsl.ledger.logged_values import ValueSums
 from gpsl.protocol.fixed_point import GradientFormat
 from gpsl.replica.messages.window_buffer import WindowSpan
 from gpsl.schedule.memory import TensorSizes
@@ -198,7 +199,8 @@ class WindowTrained(Message):
     """Both as in `SealWindow`. Empty for a window without a backward phase."""
     mean_loss: float = 0.0
     step_s: float = 0.0
-    """Both as in `WindowFinished`. Set only for a grouped window."""
+    value_sums: ValueSums = msgspec.field(default_factory=dict)
+    """These three are as in `WindowFinished`. Set only for a grouped window."""
 
 
 class StateSaved(Message):
@@ -229,6 +231,8 @@ class WindowFinished(Message):
     """The mean time of the window's server-side steps."""
     state_parts: list[Blob] = msgspec.field(default_factory=list)
     """The blobs that `state` refers to. The content is None if the previous state has that part too."""
+    value_sums: ValueSums = msgspec.field(default_factory=dict)
+    """What `Task.log_value` has received."""
 
 
 class TrainerHeartbeat(Message):

@@ -256,7 +256,11 @@ class Trainer:
             self._engine.update_client_half(trained, None)
             self._send(
                 messages.WindowTrained(
-                    request.training_pass, request.window, mean_loss=trained.mean_loss, step_s=step_s
+                    request.training_pass,
+                    request.window,
+                    mean_loss=trained.mean_loss,
+                    step_s=step_s,
+                    value_sums=trained.value_sums,
                 )
             )
             return
@@ -292,6 +296,7 @@ class Trainer:
                 schedule,
                 pending.step_s,
                 parts,
+                pending.trained.value_sums,
             )
 
         self._send(build_reply)

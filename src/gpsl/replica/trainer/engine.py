@@ -14,6 +14,7 @@ import torch
 
 from gpsl.model.loading import load_task
 from gpsl.model.state.codec import EncodedState, Snapshot
+from gpsl.model.value_log import ValueLog
 from gpsl.replica.messages.trainer_messages import RunPlan
 from gpsl.replica.trainer.cpu.threads import set_trainer_threads
 from gpsl.replica.trainer.optimizers.horizon_change import plan_schedulers
@@ -53,6 +54,7 @@ class TrainingEngine:
         self.server_trainer: ServerTrainer
         self.client_updater: ClientUpdater
         self._built_values: BuiltValues
+        self._value_log: ValueLog
         self._client_guard: ClientHalfGuard
         self._gradient_guard: ClientGradientGuard
         self._paired_window: Window | None = None
@@ -86,6 +88,8 @@ class TrainingEngine:
             model.load_state(trees, plan.learning_rate_factor, replanned_steps, change.previous_factor)
         else:
             model.load_state(trees, plan.learning_rate_factor)
+        self._value_log = model.task._value_log or ValueLog()
+        self._value_log.start_recording()
         self._client_guard = ClientHalfGuard(
             model.client.model, model.client.optimizer, model.weights_codec, model.is_pipelined
         )
@@ -115,7 +119,14 @@ class TrainingEngine:
         self.model.server.update_average(len(losses))
         position = WindowPosition(window.completed_steps, len(losses), delay_windows)
         self._paired_window = None if position.is_exact else window
-        return TrainedWindow(window.number, position, statistics.fmean(losses), loss_curvature, has_gradient)
+        return TrainedWindow(
+            window.number,
+            position,
+            statistics.fmean(losses),
+            loss_curvature,
+            has_gradient,
+            self._value_log.take_sums(),
+        )
 
     def update_client_half(
         self, window: TrainedWindow, gradients: Sequence[torch.Tensor | None] | None

@@ -18,6 +18,7 @@ from collections.abc import Iterator
 import numpy as np
 
 from gpsl.ledger.commands import CommitWindow
+from gpsl.ledger.logged_values import ValueSums, compute_means
 from gpsl.ledger.run_state import RunState, digest_samples
 from gpsl.replica.coordinator.environment import Environment
 from gpsl.replica.coordinator.membership.sessions import Sessions
@@ -62,7 +63,8 @@ class GroupedPipeline(Pipeline):
         self._saved_steps = self._trained_steps = run.step_count
         """The last step of the latest `SaveState`, and of the latest `TrainWindow`."""
         self._loss_sums: dict[int, float] = {}
-        """By index, of each trained window."""
+        self._value_sums: dict[int, ValueSums] = {}
+        """Both are by index, of each trained window."""
 
     @property
     def is_updating(self) -> bool:
@@ -79,6 +81,7 @@ class GroupedPipeline(Pipeline):
         super().handle_window_trained(reply)
         self._spans.release_span(self.training_pass, window.span.offset)
         self._loss_sums[reply.window] = reply.mean_loss * window.step_count
+        self._value_sums[reply.window] = reply.value_sums
         self._timer.step_s = reply.step_s
         if self._group and window is self._group.windows[-1]:
             self._group.trained_at = self._environment.get_time()
@@ -119,6 +122,7 @@ class GroupedPipeline(Pipeline):
             first_checksum_offset=first.first_row,
             skips_void_slots=True,
             state_parts=tuple(part.digest for part in group.state.state_parts),
+            logged_values=compute_means(self._value_sums.pop(window.spec.window) for window in windows),
         )
         self._weights[commit.weights_digest] = memoryview(group.state.weights.content)
         self.retain_weights([self._run.weights_digests[-1], commit.weights_digest])

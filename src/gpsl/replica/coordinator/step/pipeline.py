@@ -20,6 +20,7 @@ import sys
 from collections.abc import Collection, Iterable, Iterator
 
 from gpsl.ledger.commands import CommitWindow
+from gpsl.ledger.logged_values import compute_means
 from gpsl.ledger.run_state import RunState, digest_samples
 from gpsl.protocol.client_messages import WindowSpec
 from gpsl.protocol.fixed_point import GradientFormat
@@ -268,6 +269,7 @@ class Pipeline:
             skips_void_slots=not window.spec.trains_client,
             state_parts=tuple(part.digest for part in reply.state_parts),
             first_checksum_offset=0 if window.spec.trains_client else window.first_row,
+            logged_values=compute_means([reply.value_sums]),
         )
 
     def retain_weights(self, digests: Iterable[bytes]) -> None:

@@ -2,6 +2,7 @@
 
 from typing import NamedTuple
 
+from gpsl.ledger.logged_values import ValueSums
 from gpsl.replica.trainer.stale_update.loss_curvature import LossCurvature
 
 
@@ -26,3 +27,5 @@ class TrainedWindow(NamedTuple):
     loss_curvature: LossCurvature = LossCurvature()
     has_activation_gradient: bool = True
     """If False, the clients have received zeros, where the unsplit model has no gradients."""
+    value_sums: ValueSums = {}  # noqa: RUF012
+    """What `Task.log_value` has received."""
