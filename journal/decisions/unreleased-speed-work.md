@@ -2,10 +2,28 @@
 
 After 0.5.0, 368 files changed for speed, features and a few fixes. CI refused them for
 [a test that compared CPU times](../bugs/calibration-tests-fail-under-load.md), and the work that followed was for correctness only.
-`experiments/unreleased_speed_work/changes.patch` has all of it, with its journal entries and measurements. It applies to e987dbab.
+`experiments/unreleased_speed_work/changes.patch` of commit e5df9183 has all of it, with its journal entries and measurements. It applies to e987dbab.
 The single commits are lost, so each fix had to be taken out of that one difference.
 
-## Not taken
+## What its parts gain
+
+Measured for 0.7.0: e987dbab without and with the patch, three times in turn on 32 idle Zen 3 cores. The parts run in different kinds of process, so each row is the CPU time of one part, in median ms a step.
+Both workloads are `workloads/lan.toml`, which has no delays. The stale one has 900 clients at 128 × 4. Only one of its patched runs was long enough for CPU times.
+
+| Part | Stale windows | Exact steps, 16 clients | Decision |
+| --- | --- | --- | --- |
+| Clients: native dense passes, a shorter path, one sync | 15.3 → 10.4 | 32.6 → 22.5 | Not taken |
+| Gateways: native copies, fewer wake-ups | 3.6 → 2.1 | 8.2 → 7.9 | Not taken |
+| Coordinators: grouped results, native slot numbers | 0.39 → 0.27 | 7.0 → 6.6 | Not taken |
+| Consensus: its own TLS stream | 0.24 → 0.21 | 13.1 → 12.8 | Not taken |
+| The trainer: a deferred client-side step, inline replies | | 7.9 → 6.8 | Not taken |
+| The trainer: tiles, longer bursts, a wider Adam loop | 0.90 → 1.25 | | [Rebuilt](native-bursts.md#each-change-by-itself), which has each one's time |
+| Steps a second, all parts | 1,140 → 1,381 | 35.8 → 47.4 | |
+
+The first five matter only without delays. In the reference, removing all of their overhead is worth a modelled 2 to 3%, and on wide-area links an exact step takes over 200 ms.
+Most of the clients' gain also needs a client half of only `Linear` and `ReLU` layers. The patch's faster plans and audits were not measured. It no longer applied to any release, and was deleted.
+
+## Not taken for 0.6.0
 
 Native client passes, tiled steps, fewer gateway wake-ups, faster plans and audits, and a faster failover of the row store are speed work.
 A replica that votes before it has the old log departs from the recovery rule. Encrypted per-sample results are a feature.

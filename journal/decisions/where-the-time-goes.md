@@ -1,6 +1,6 @@
 # Where the reference epoch's time goes, and what the fixes of 0.6.0 cost
 
-No speed work followed from this table. It is the baseline for any that does.
+The first table is the baseline for [the trainer's native bursts](native-bursts.md).
 
 ## Method
 
@@ -92,3 +92,22 @@ The measurement's total time limit stopped the last run with the fixes, while it
 
 The host's noise fell mostly on e987dbab, so the overlapping ranges do not show that the fixes are free. Against the only quiet run of e987dbab, the two quiet runs with the fixes made 22 and 25% fewer exact steps a second, with 24 and 31% more CPU time, which agrees with the runs at 1cf064d2.
 The complete one of them took 11% more time and 15% more CPU time for the reference epoch, and 3% less time and 17% more CPU time for `workloads/availability.toml`. These are comparisons of single runs, and none was traced to a fix.
+
+## What the CPU time of 0.6.0 was
+
+e987dbab against e5df9183, three times in turn on 32 idle Zen 3 cores, in median CPU ms for a step of `workloads/lan.toml`:
+
+| | Client hosts | Gateways | Coordinators | Consensus | Trainers |
+| --- | --- | --- | --- | --- | --- |
+| 900 clients at 128 × 4 | **15.3 → 18.9** | 3.6 → 3.7 | 0.39 → 0.45 | 0.24 → 0.23 | 0.90 → 0.91 |
+| 16 clients at 1 × 1 | **32.6 → 37.9** | 8.2 → 8.4 | 7.0 → 7.3 | 13.1 → 13.5 | 7.9 → 8.4 |
+
+So it is the clients. A CPU timer's samples in all hosts of one shorter run with 900 clients, on a loaded machine, went from 142 to 173 s:
+
+| Added in 0.6.0 | Seconds | Since then |
+| --- | --- | --- |
+| The checksum of each sealed gradient, and its file | 6.4 | 4.2 s of that were the audit hook of `model/task_data.py`, which walked the stack for every written file. It now tests the directory first: 66 → 14 µs. |
+| Importing the Task's modules through `TaskModules` | 4 | Once for each host |
+| Exchanging the shared Task's state for each client's turn | 3 | Only in simulations |
+| The inventories' probes, and the snapshots of server-side values around their loads | 11, spread over many functions | Both remain. |
+| The rest | 7 | |
