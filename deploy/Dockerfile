@@ -15,6 +15,6 @@ COPY examples/chest_xray/*.py /opt/gpsl/task/
 ENV PATH=/opt/gpsl/venv/bin:$PATH PYTHONPATH=/opt/gpsl/task PYTHONUTF8=1
 USER 10001
 WORKDIR /var/lib/gpsl
-EXPOSE 7400 7401
+EXPOSE 7400 7401 7402
 ENTRYPOINT ["gpsl"]
 CMD ["--help"]

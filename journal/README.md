@@ -65,6 +65,7 @@ figures can be out of date. The [manual](../docs/README.md) describes the presen
 - [8-bit and 4-bit rows](decisions/quantization.md)
 - [Bytes and CPU time for each X-ray](decisions/xray-bytes.md)
 - [The trainer's step outside its matrix products](decisions/trainer-dispatch.md). **Partly superseded** (the autograd call) by [step-capture](decisions/step-capture.md).
+- [Sharing a step among workers](decisions/sharded-step.md)
 - [The trainer's threads](decisions/trainer-threads.md)
 - [Capturing the server-side step](decisions/step-capture.md)
 - [A native matrix product behind PyTorch](decisions/matrix-products.md)

@@ -20,6 +20,8 @@ STORE_DEPARTURE_TIMEOUT_S = 86_400.0
 """The default `departure_timeout_s` with `max_prefetch_bytes`. The store starts empty, so the first step
 waits for every client, including those that are off for the night."""
 
+MAX_TRAINER_SHARDS = 256
+
 PositiveInt = Annotated[int, Meta(ge=1, le=2**53)]
 NonNegativeInt = Annotated[int, Meta(ge=0, le=2**53)]
 PositiveFloat = Annotated[float, Meta(gt=0, le=1e12)]
@@ -92,8 +94,16 @@ class TrainingSettings(Table, frozen=True):
     automatic_schedule: bool = False
     """Chooses stale windows for the model, which can save most of the time under stalls. Off because some
     models lose accuracy. Turn it on if `gpsl tune` selects it. See journal/decisions/exact-default.md."""
+    trainer_shards: Annotated[int, Meta(ge=1, le=MAX_TRAINER_SHARDS)] | msgspec.UnsetType = msgspec.UNSET
+    """Lets `gpsl worker` processes share each step. Off because one machine is slower with it, and because it
+    changes the rounding. Set it if the trainer limits the run. See journal/decisions/sharded-step.md."""
 
     def __post_init__(self) -> None:
+        if self.trainer_shards and self.batch_size % self.trainer_shards:
+            raise ValueError(
+                f"training.trainer_shards = {self.trainer_shards} must divide "
+                f"training.batch_size = {self.batch_size}"
+            )
         if self.automatic_schedule and self.has_explicit_windows:
             raise ValueError(
                 "training.automatic_schedule = true conflicts with training.window_steps and "

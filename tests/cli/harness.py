@@ -158,6 +158,9 @@ class Deployment(contextlib.ExitStack):
             *options,
         )
 
+    def start_worker(self, name, *options):
+        self._start_node(name, "worker", "--bundle", self.bundles / "worker", *options)
+
     def kill_node(self, node):
         os.killpg(self.processes[node].pid, signal.SIGKILL)
         self.processes[node].wait()

@@ -96,6 +96,19 @@ def test_simulation_writes_weights_that_load_into_the_unsplit_model(
 
 
 @pytest.mark.timm
+def test_simulation_with_a_worker_trains_a_resnet(tmp_path):
+    generate_clinics(tmp_path / "data", ["a", "b"], 64)
+    options = [*format_overrides({"image_size": 64}), "population.clients=2", "cluster.replicas=1"]
+    options += ["training.batch_size=16", "training.trainer_shards=2", "simulation.workers=1"]
+    command = [sys.executable, "-m", "gpsl", "simulate", "workload.toml", *(f"--set={o}" for o in options)]
+    command += ["--data-dir", tmp_path / "data", "--output-dir", tmp_path / "output"]
+    subprocess.run(command, cwd=EXAMPLE_DIR, check=True)
+    assert json.loads((tmp_path / "output" / "summary.json").read_text())["audit_passed"]
+    log = (tmp_path / "output" / "logs" / "replica-0.log").read_text()
+    assert "has joined" in log and "lost the worker" not in log
+
+
+@pytest.mark.timm
 def test_exported_model_loads_as_initial_weights(tmp_path):
     task = load_task(load_settings())
     other_settings = load_cluster_file(

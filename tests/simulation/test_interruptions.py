@@ -23,7 +23,7 @@ list(parallel.map_jobs(lambda _: (print(flush=True), time.sleep(60)), range(2), 
 @pytest.mark.parametrize("pause_step", [20, None])
 def test_departure_fires_after_a_resume_unless_the_run_went_on(pause_step):
     workload = Mock(
-        off_periods=(), faults=[Mock(at_step=20, action="depart", duration_s=1.0, targets_replicas=False)]
+        off_periods=(), faults=[Mock(at_step=20, action="depart", duration_s=1.0, targets_clients=True)]
     )
     injector = FaultInjector(workload, Mock(sample_counts=[5]), Mock())
     asyncio.run(injector.start_clients(20, pause_step))

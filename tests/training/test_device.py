@@ -18,6 +18,7 @@ from gpsl.model.loading import select_device
 from gpsl.settings import PipelineSettings
 from tests.cli.harness import REPOSITORY_ROOT, Deployment
 from tests.cli.image_task import write_clinic
+from tests.replica.trainer.shards.steps import open_pool
 from tests.replica.trainer.test_trainer import (
     WINDOW_LENGTHS,
     SplitRun,
@@ -162,6 +163,18 @@ def test_mixed_precision_with_channels_last_is_bit_identical_after_a_restore():
     expected = DeviceRun(config, PipelineSettings(3, 2), **options).train_windows(WINDOW_LENGTHS)
     actual = DeviceRun(config, PipelineSettings(3, 2), **options).train_windows(WINDOW_LENGTHS, fail_over)
     assert_weights_close(actual, expected, 0)
+
+
+def test_sharded_steps_equal_those_on_the_cpu(monkeypatch):
+    monkeypatch.setenv("NVIDIA_TF32_OVERRIDE", "0")  # `disable_tf32` does not reach the shards' processes.
+    config = {"variant": "cnn", "optimizer": "momentum"}
+    run = DeviceRun(config, trainer_shards=2)
+    with open_pool(run.settings, DEVICE) as pool:
+        run.trainer._engine.shard_pool = pool
+        run.restore_state()
+        weights = run.train_windows()
+        assert pool.is_model_checked
+    assert_weights_close(weights, SplitRun(config).train_windows(), 1e-4)
 
 
 def test_long_window_equals_the_same_window_on_the_cpu():

@@ -8,6 +8,8 @@ import typer
 from gpsl.cli.common import OperatorBundleOption, exit_on_signals, load_operator, print_lines
 from gpsl.errors import ConfigurationError, GpslError
 
+DEFAULT_WORKER_PORT = 7402
+
 app = typer.Typer(subcommand_metavar="[COMMAND]")
 
 
@@ -26,8 +28,11 @@ def run_coordinator(
     ] = None,
     device: Annotated[str, typer.Option(help="The trainer's PyTorch device.")] = "cpu",
     listen_host: Annotated[
-        str, typer.Option(help="The host of both listening ports; :: is every IPv6 and IPv4 address.")
+        str, typer.Option(help="The host of the listening ports; :: is every IPv6 and IPv4 address.")
     ] = "::",
+    worker_port: Annotated[
+        int, typer.Option(min=1, max=65535, help="For `gpsl worker`. Open only with training.trainer_shards.")
+    ] = DEFAULT_WORKER_PORT,
     gateways: Annotated[
         int | None, typer.Option(min=1, max=256, help="Gateway processes. Default: by clients and cores.")
     ] = None,
@@ -57,7 +62,7 @@ def run_coordinator(
     from gpsl.processes import raise_descriptor_limit, run_event_loop
     from gpsl.replica.process import ReplicaConfig, serve_replica
 
-    metrics_address = None if metrics is None else parse_metrics_address(metrics)
+    metrics_address = None if metrics is None else parse_address("--metrics", metrics)
     contents = load_bundle(bundle, "replica")
     if check_state_directory(state_dir, contents.clients):
         update_grown_bundle(state_dir, bundle, contents)
@@ -66,7 +71,7 @@ def run_coordinator(
     configure_logging("coordinator")
     raise_descriptor_limit()
     config = ReplicaConfig(str(bundle), str(state_dir), device, listen_host, gateways, metrics_address)
-    config.uses_local_task = uses_local_task
+    config.uses_local_task, config.worker_port = uses_local_task, worker_port
     config.prefetch_directory = str(prefetch_dir) if prefetch_dir else None
     run_event_loop(serve_replica(config))
 
@@ -119,8 +124,8 @@ def override_recovery(
     print_lines(f"Replica {replica} now recovers from the reachable replicas only.")
 
 
-def parse_metrics_address(text: str) -> tuple[str, int]:
+def parse_address(option: str, text: str) -> tuple[str, int]:
     host, _, port = text.rpartition(":")
     if not (host and port.isdecimal() and 1 <= int(port) <= 65535):
-        raise ConfigurationError(f"--metrics {text!r} must have the form HOST:PORT, such as 127.0.0.1:9400")
+        raise ConfigurationError(f"{option} {text!r} must have the form HOST:PORT, such as 127.0.0.1:9400")
     return host.removeprefix("[").removesuffix("]"), int(port)

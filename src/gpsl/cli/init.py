@@ -17,7 +17,7 @@ def run_init(
     ],
     output_dir: Annotated[Path, typer.Option(metavar="DIR", help="A new directory.")] = Path("bundles"),
 ) -> None:
-    """Create a certificate authority, and one bundle for each replica, each client and the operator."""
+    """Create a certificate authority, and the bundles of the replicas, clients, workers and operator."""
     from gpsl.deployment.cluster_file import load_cluster_file, read_client_names
     from gpsl.deployment.provision import provision_cluster
     from gpsl.sampling.draws import MAX_CLIENTS
@@ -48,6 +48,8 @@ def run_init(
             f"(client port {replica.client_port}, peer port {replica.peer_port})"
             for index, replica in enumerate(cluster_file.replicas)
         ),
+        f"   With training.trainer_shards, on every worker's host, with {output_dir / 'worker'}, run:",
+        "     gpsl worker --bundle DIR --state-dir DIR",
         f"2. At every client, with {output_dir / 'clients' / 'NAME'}, run:",
         "     gpsl client --check --bundle DIR --data-dir DIR",
         "     gpsl client --bundle DIR --state-dir DIR --data-dir DIR",

@@ -22,6 +22,7 @@ from gpsl.cli.run_start import start_run
 from gpsl.cli.simulate import run_simulate
 from gpsl.cli.status import run_status
 from gpsl.cli.tune import run_tune
+from gpsl.cli.worker import run_worker
 from gpsl.errors import GpslError
 from gpsl.hash_seed import restart_with_fixed_hash_seed
 from gpsl.logs import isolate_loggers
@@ -42,6 +43,7 @@ app.command("init")(run_init)
 app.command("reissue")(run_reissue)
 app.add_typer(coordinator.app, name="coordinator")
 app.add_typer(replicas.app, name="replicas")
+app.command("worker")(run_worker)
 app.command("client")(run_client)
 app.add_typer(package.app, name="package")
 app.add_typer(clients.app, name="clients")
@@ -69,6 +71,7 @@ _TASK_COMMANDS = (
     run_simulate,
     run_plan,
     run_tune,
+    run_worker,
     run_client,
     run_evaluate,
     run_export,

@@ -64,6 +64,7 @@ def build_status_document(
         "leader_id": newest.replica_id if newest and newest.role == "leader" else None,
         "registered_clients": newest and newest.registered_clients,
         "recovery_losses": newest.recovery_losses if newest else (),
+        "worker_count": newest and newest.worker_count,
         "run": newest and newest.run,
         "leader": newest and newest.leader,
     }
@@ -108,6 +109,8 @@ def format_status(
     yield from _format_run(newest.run)
     if newest.queued_run_ids:
         yield f"Queued runs: {len(newest.queued_run_ids):,}; see `gpsl run list`"
+    if newest.worker_count is not None:
+        yield f"Workers: {newest.worker_count or 'none, so the leader computes all shards'}"
     if parts := describe_speed(newest):
         yield f"Speed: {', '.join(parts)}"
     if leader := newest.leader:

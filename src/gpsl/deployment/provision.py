@@ -49,7 +49,7 @@ def provision_cluster(
     deferred_client_names: Sequence[str] = (),
     settings: RunSettings | None = None,
 ) -> None:
-    """Write `replicas/INDEX`, `clients/NAME` and `operator` under `output_dir`, which must be new or empty.
+    """Write `replicas/INDEX`, `clients/NAME`, `worker` and `operator` under the new or empty `output_dir`.
 
     A client in `deferred_client_names`, which is disjoint from `client_names`, gets a bundle but is not in
     the initial roster. Only the operator's bundle holds the CA key.
@@ -202,6 +202,7 @@ class _BundleWriter:
             replicas_dir = _create_private_directory(staging_dir / "replicas")
             for name in map(str, self.replicas.addresses):
                 self.write_bundle(_create_private_directory(replicas_dir / name), "replica", name, roster)
+            self.write_bundle(_create_private_directory(staging_dir / "worker"), "worker", "worker")
             operator_dir = _create_private_directory(staging_dir / "operator")
             self.write_bundle(operator_dir, "operator", "operator", roster)
             _write_private_file(operator_dir / CA_KEY_FILE_NAME, self.authority.key_pem)
@@ -227,11 +228,7 @@ class _BundleWriter:
             task=self.task,
             election_timeout_ms=self.election_timeout_ms,
             clients=list(roster),
-            # A client of 0.5.0 refuses a bundle with a setting that it lacks.
-            settings=self.settings
-            and msgspec.structs.replace(
-                self.settings, has_stable_split=msgspec.UNSET, has_sample_seeds=msgspec.UNSET
-            ),
+            settings=self.settings and _omit_later_settings(self.settings),
             client_expiry=self.client_expiry,
         )
         credentials = Credentials.from_directory(directory)
@@ -239,6 +236,15 @@ class _BundleWriter:
         _write_private_file(credentials.certificate_path, issued.certificate_pem)
         _write_private_file(credentials.key_path, issued.key_pem)
         _write_private_file(directory / BUNDLE_FILE_NAME, _encode_bundle_file(contents))
+
+
+def _omit_later_settings(settings: RunSettings) -> RunSettings:
+    """A client of an earlier release refuses a bundle with a setting that it lacks."""
+    unset = msgspec.UNSET
+    training = msgspec.structs.replace(settings.training, trainer_shards=unset)
+    return msgspec.structs.replace(
+        settings, training=training, has_stable_split=unset, has_sample_seeds=unset
+    )
 
 
 def _write_revocations(directory: Path, revocations: Sequence[Revocation], replica_dir: Path) -> None:

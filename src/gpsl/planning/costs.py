@@ -12,6 +12,7 @@ from typing import Any, NamedTuple, cast
 import msgspec
 import numpy as np
 import torch
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from gpsl.client.datasets.dataset_source import DatasetSource
@@ -155,7 +156,9 @@ def _train_first_step(
 ) -> _FirstStep:
     """Measure the client, and take the step that also allocates the optimizer's state."""
     settings = build_run_settings(request.workload)
-    settings = replace(settings, training=replace(settings.training, batch_size=batch_size))
+    settings = replace(
+        settings, training=replace(settings.training, batch_size=batch_size, trainer_shards=UNSET)
+    )
     assert loader.layout
     layout = loader.layout
     trainer = LocalTrainer(settings, None, TOTAL_STEPS, layout, engine.device, checks_task)

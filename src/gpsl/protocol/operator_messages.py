@@ -202,6 +202,8 @@ class ReplicaStatus(Message, tag="ReplicaStatus"):
     queued_run_ids: tuple[str, ...] = ()
     recovery_losses: tuple[str, ...] = ()
     """Each loss that an operator has accepted with an override of recovery."""
+    worker_count: int | None = None
+    """The workers of this replica's last sharded step. None unless the run has `trainer_shards`."""
 
 
 class ClientStatus(msgspec.Struct):

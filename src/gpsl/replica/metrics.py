@@ -85,6 +85,7 @@ class StatusCollector(Collector):
             ("term", "The Raft term", status.term),
             ("applied_index", "The last applied log entry", status.applied_index),
             ("registered_clients", "Clients in the roster", status.registered_clients),
+            ("workers", "Workers in this replica's last sharded step", status.worker_count),
             (
                 "certificate_expiry_timestamp_seconds",
                 "When this replica's certificate or the first client's expires",

@@ -60,6 +60,7 @@ from gpsl.replica.messages.trainer_messages import (
     TrainerRequest,
     TrainerStarted,
     TrainingPassEnded,
+    WorkerPort,
 )
 from gpsl.source_code import hash_file
 from gpsl.storage.blobs import BLOB_DIRECTORY, read_blob
@@ -92,6 +93,7 @@ class ReplicaConfig(msgspec.Struct):
     uses_local_task: bool = False
     prefetch_directory: str | None = None
     """None: `PREFETCH_DIRECTORY` in the state directory."""
+    worker_port: int | None = None
 
 
 async def serve_replica(config: ReplicaConfig, parent_socket: socket.socket | None = None) -> None:
@@ -266,6 +268,9 @@ class _ReplicaProcess:
         packages = PackageConfig(
             config.bundle_directory, str(Path(config.state_directory, TASK_DIRECTORY_NAME))
         )
+        worker_port = None
+        if config.worker_port:
+            worker_port = WorkerPort(config.listen_host, config.worker_port, config.bundle_directory)
         self._trainer = self._start_child(
             "trainer",
             "gpsl.replica.trainer.process:serve_trainer",
@@ -274,6 +279,7 @@ class _ReplicaProcess:
                 str(self._files.consensus_directory),
                 self._arena.descriptor,
                 packages=None if config.uses_local_task else packages,
+                worker_port=worker_port,
             ),
             [self._arena.descriptor],
             TrainerReply,

@@ -36,6 +36,7 @@ from gpsl.simulation.directory import SimulationDirectory
 from gpsl.simulation.population import Population
 from gpsl.simulation.process_counts import count_processes
 from gpsl.simulation.proxy import FreezableProxy
+from gpsl.simulation.workers import SimulatedWorkers
 from gpsl.simulation.workload import Workload
 from gpsl.transport.connection import Connection, attach_local_socket
 
@@ -99,6 +100,9 @@ class LocalCluster:
         self._options = options
         self._stack = contextlib.ExitStack()
         self._ports = [(self._reserve_port(), self._reserve_port()) for _ in range(self.replica_count)]
+        self._worker_addresses = [(LOOPBACK, self._reserve_port()) for _ in range(self.replica_count)]
+        self.workers = SimulatedWorkers(workload, directory, options.device, self._start_child)
+        self._stack.callback(self.workers.close)
         self._replicas: dict[int, Child] = {}
         self._hosts: list[_HostHandle] = []
         self._proxies: dict[tuple[int, int], tuple[FreezableProxy, tuple[str, int]]] = {}
@@ -138,6 +142,7 @@ class LocalCluster:
             await asyncio.gather(*(host.ready for host in self._hosts))
         for replica in range(self.replica_count):
             self.start_replica(replica)
+        await self.workers.start_workers(self._worker_addresses)
         await asyncio.gather(*(host.ready for host in self._hosts))
 
     def start_replica(self, replica: int) -> None:
@@ -152,6 +157,7 @@ class LocalCluster:
             LOOPBACK,
             self.gateway_count,
             addresses=addresses,
+            worker_port=self._worker_addresses[replica][1],
         )
         self._replicas[replica] = self._start_child(
             f"replica-{replica}", "gpsl.replica.process:serve_replica", config, has_own_session=True

@@ -14,7 +14,8 @@ from gpsl.ledger.replica_files import ReplicaFiles
 from gpsl.simulation.workload import Workload
 from gpsl.storage.files import write_file_atomically
 
-MANIFEST_FORMAT_VERSION = 4
+MANIFEST_FORMAT_VERSION = 5
+"""Format 4 lacks `simulation.workers`."""
 FORMAT_1_DEFAULTS = {"client_update": "optimizer", "trainer_threads": 1}
 """The keys of `[training]` whose default is now automatic."""
 
@@ -75,6 +76,9 @@ class SimulationDirectory:
 
     def get_client_state(self, client: int) -> Path:
         return self.root / "clients" / str(client)
+
+    def get_worker_state(self, worker: int) -> Path:
+        return self.root / "workers" / str(worker)
 
     def get_old_copy(self, fault_index: int, path: Path) -> Path:
         return self.root / "old-disks" / str(fault_index) / path.relative_to(self.root)

@@ -44,7 +44,7 @@ class FaultInjector:
         self._clients = {
             index: population.select_clients(fault.target, index)
             for index, fault in self._faults.items()
-            if not fault.targets_replicas
+            if fault.targets_clients
         }
         self.absent_clients = {
             client
@@ -96,7 +96,7 @@ class FaultInjector:
             is_pending = pause_step is not None and fault.at_step >= pause_step
             if fault.at_step <= committed_steps and not (is_pending and fault.action in MEMBERSHIP_ACTIONS):
                 del self._faults[index]
-                if not fault.targets_replicas and fault.duration_s is None:
+                if fault.targets_clients and fault.duration_s is None:
                     await self._fire_client_fault(index, fault)
 
     async def fire_faults(self) -> None:
@@ -119,6 +119,8 @@ class FaultInjector:
             fault = self._faults.pop(index)
             if fault.targets_replicas:
                 await self._fire_replica_fault(index, fault, status)
+            elif fault.targets_workers:
+                self._schedule_recovery(fault, self._cluster.workers.fire_fault(fault))
             else:
                 await self._fire_client_fault(index, fault)
             self.fired_count += 1

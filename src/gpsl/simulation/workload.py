@@ -11,11 +11,12 @@ from msgspec import Meta
 
 from gpsl.sampling.draws import MAX_POOL_SAMPLES
 from gpsl.schedule.windows import RunLength
-from gpsl.settings import PositiveFloat, PositiveInt, RunSettings, Table
+from gpsl.settings import MAX_TRAINER_SHARDS, PositiveFloat, PositiveInt, RunSettings, Table
 
 MAX_CLIENTS = 100_000
 MAX_SAMPLES = 2**36
 REPLICA_TARGETS = ("leader", "follower", "all_replicas")
+WORKER_TARGETS = ("worker", "all_workers")
 
 Selector = str | list[int]
 FaultAction = Literal["kill", "pause", "partition", "wipe_disk", "restore_old_disk", "depart", "join"]
@@ -141,6 +142,7 @@ class SimulationSettings(Table, frozen=True):
     client_fsync: bool = False
     """Whether clients sync their files, as deployed ones do. The clients of one host process would wait for
     each other's syncs, so set it only with few clients for each host (journal/decisions/exact-step.md)."""
+    workers: Annotated[int, Meta(ge=0, le=MAX_TRAINER_SHARDS)] = 0
 
 
 class StallSettings(Table, frozen=True):
@@ -182,12 +184,22 @@ class Fault(Table, frozen=True):
     def __post_init__(self) -> None:
         if self.targets_replicas and self.action in ("depart", "join"):
             raise ValueError(f"action {self.action!r} needs a client selector as target, not {self.target!r}")
+        if self.targets_workers and self.action not in ("kill", "pause", "partition"):
+            raise ValueError(f"target {self.target!r} needs the action 'kill', 'pause' or 'partition'")
         if self.action == "join" and self.duration_s is not None:
             raise ValueError("action 'join' takes no duration_s; add a 'depart' fault instead")
 
     @property
     def targets_replicas(self) -> bool:
         return self.target in REPLICA_TARGETS
+
+    @property
+    def targets_workers(self) -> bool:
+        return self.target in WORKER_TARGETS
+
+    @property
+    def targets_clients(self) -> bool:
+        return not (self.targets_replicas or self.targets_workers)
 
 
 class PartialWorkload(RunSettings, frozen=True, forbid_unknown_fields=False):
@@ -228,8 +240,12 @@ class Workload(RunSettings, frozen=True, kw_only=True):
         for index, fault in enumerate(self.faults):
             if fault.targets_replicas:
                 self._validate_replica_fault(fault, f"faults[{index}]")
-            else:
+            elif fault.targets_clients:
                 self._validate_selector(fault.target, f"faults[{index}].target", REPLICA_TARGETS)
+            elif not self.simulation.workers:
+                raise ValueError(f"faults[{index}]: target {fault.target!r} needs simulation.workers >= 1")
+        if self.simulation.workers and not self.training.trainer_shards:
+            raise ValueError(f"simulation.workers = {self.simulation.workers} needs training.trainer_shards")
 
     @property
     def length(self) -> RunLength:

@@ -110,6 +110,11 @@ async def _connect_socket(candidates: list[AddrInfoType]) -> socket.socket:
         stream = await start_connection(candidates, happy_eyeballs_delay=HAPPY_EYEBALLS_DELAY_S)
     except RuntimeError as error:  # uvloop raises it for some socket errors.
         raise OSError(str(error)) from error
+    configure_stream(stream)
+    return stream
+
+
+def configure_stream(stream: socket.socket) -> None:
     stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
     avoid_slow_start_after_idle(stream)
     if sys.platform == "linux":
@@ -117,4 +122,3 @@ async def _connect_socket(candidates: list[AddrInfoType]) -> socket.socket:
         stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, KEEPALIVE_INTERVAL_S)
         stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, KEEPALIVE_INTERVAL_S)
         stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPCNT, KEEPALIVE_COUNT)
-    return stream

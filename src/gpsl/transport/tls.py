@@ -9,11 +9,11 @@ import ssl
 from dataclasses import dataclass
 from datetime import UTC, datetime
 from pathlib import Path
-from typing import Literal, Self, get_args
+from typing import Any, Literal, Self, get_args
 
 from gpsl.errors import ConfigurationError, GpslError
 
-Role = Literal["replica", "client", "operator"]
+Role = Literal["replica", "client", "operator", "worker"]
 
 
 @dataclass(frozen=True)
@@ -52,7 +52,13 @@ def build_client_context(credentials: Credentials) -> ssl.SSLContext:
 
 def get_peer_identity(transport: asyncio.BaseTransport) -> Identity:
     """Return the identity in the verified certificate of the peer of `transport`."""
-    certificate = transport.get_extra_info("peercert")
+    if (identity := read_identity(transport.get_extra_info("peercert"))).role == "worker":
+        raise GpslError("a worker's certificate is valid only on the worker port")
+    return identity
+
+
+def read_identity(certificate: Any) -> Identity:
+    """`certificate` is a result of `getpeercert`."""
     if not certificate:
         raise GpslError("the peer presented no verified TLS certificate")
     subject = {key: value for attributes in certificate["subject"] for key, value in attributes}

@@ -112,8 +112,6 @@ def extract_archive(archive: bytes | memoryview, directory: Path) -> None:
 
 def install_archive(archive: bytes | memoryview, directory: Path, task_name: str) -> None:
     """Extract a verified `archive` to `directory`, the new working directory and first import path."""
-    from gpsl.model.package_imports import add_package_directory  # It imports PyTorch.
-
     try:
         create_owned_directory(directory := directory.absolute())
         if len(archive) > shutil.disk_usage(directory).free:  # A retry must not fill the disk of the log.
@@ -125,6 +123,13 @@ def install_archive(archive: bytes | memoryview, directory: Path, task_name: str
         is_permanent = error.errno in (errno.EEXIST, errno.ENAMETOOLONG)
         error_type = PackageError if is_permanent else ExtractionError
         raise error_type(f"cannot extract the Task package: {error.strerror}") from error
+    import_from_directory(directory, task_name)
+
+
+def import_from_directory(directory: Path, task_name: str) -> None:
+    """Make the absolute `directory`, which holds a package, the working directory and first import path."""
+    from gpsl.model.package_imports import add_package_directory  # It imports PyTorch.
+
     add_package_directory(directory, get_start_directory(), split_task_name(task_name)[0])
     os.chdir(directory)
     importlib.invalidate_caches()

@@ -63,6 +63,7 @@ class Coordinator:
         """Continue from `state`, a committed state whose links are all in the environment's chain."""
         self.state = state
         self.consensus_status = consensus.ConsensusStatus("recovering", 0, None)
+        self._worker_count: int | None = None
         self.health = HealthMonitor(environment)
         self._reachability = ReachabilityMonitor(replica_id, state, environment)
         self.spans = Spans(environment)
@@ -124,6 +125,9 @@ class Coordinator:
         self.health.handle_trainer_reply(reply)
         if isinstance(reply, trainer.TrainerStarted):
             self.task.handle_trainer_started(reply)
+            self._worker_count = None
+        elif isinstance(reply, trainer.WorkersChanged):
+            self._worker_count = reply.worker_count
         elif isinstance(reply, trainer.Prepared):
             self.task.handle_prepared(reply)
             self._trainer_exits.handle_prepared()
@@ -323,6 +327,7 @@ class Coordinator:
             not (self.task.is_ready or self.task.prepare_error),
             tuple(start.run_id.hex() for start in state.queued_runs),
             tuple(map(str, state.recovery_losses)),
+            worker_count=self._worker_count,
         )
 
     def _handle_session_event(self, gateway: int, event: local.SessionEvent) -> None:

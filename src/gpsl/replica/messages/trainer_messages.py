@@ -21,6 +21,12 @@ class PackageConfig(msgspec.Struct):
     """Receives the files of the run's Task package."""
 
 
+class WorkerPort(msgspec.Struct):
+    host: str
+    number: int
+    bundle_directory: str
+
+
 class TrainerConfig(msgspec.Struct):
     device: str
     consensus_directory: str
@@ -28,6 +34,8 @@ class TrainerConfig(msgspec.Struct):
     buffer_descriptor: int = -1
     packages: PackageConfig | None = None
     """None if the replica runs no Task package."""
+    worker_port: WorkerPort | None = None
+    """The trainer listens on it while its run has `trainer_shards`."""
 
 
 class RunPlan(msgspec.Struct, frozen=True):
@@ -141,6 +149,10 @@ class FinishEvaluation(Message):
 
 class EndEvaluation(Message):
     """No evaluation is running, so the trainer releases the rows of an unfinished one. It has no reply."""
+
+
+class WorkersChanged(Message):
+    worker_count: int
 
 
 class TrainerStarted(Message):
@@ -339,5 +351,6 @@ TrainerReply = (
     | PackageUnreadable
     | TrainerHeartbeat
     | TrainerStarted
+    | WorkersChanged
     | EvaluationReply
 )

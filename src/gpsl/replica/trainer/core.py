@@ -26,6 +26,7 @@ from gpsl.replica.trainer.cpu.wait_policy import WaitPolicy, apply_wait_policy
 from gpsl.replica.trainer.engine import TrainingEngine, Window
 from gpsl.replica.trainer.evaluation.evaluator import Evaluator
 from gpsl.replica.trainer.model_description import describe_model
+from gpsl.replica.trainer.shards.pool import ShardPool
 from gpsl.replica.trainer.state_parts import PartStore, StoredSnapshot
 from gpsl.replica.trainer.step.row_transfers import RowSource
 from gpsl.replica.trainer.step.server_step import WindowBatches
@@ -78,6 +79,8 @@ class Trainer:
         self._last_rows: RowSource | None = None
         """Those of the grouped window that was requested last."""
         self.is_task_checked = False
+        self.build_shard_pool: Callable[[RunSettings], ShardPool] | None = None
+        """Without it, as in a measurement, a step runs in this process despite `trainer_shards`."""
         self._wait_policy = WaitPolicy()
 
     @property
@@ -178,6 +181,8 @@ class Trainer:
     def _prepare(self, request: messages.Prepare) -> None:
         self._run_id, self._settings, self.is_task_checked = request.run_id, request.settings, False
         self._engine = TrainingEngine(request.settings, self._device)
+        if request.settings.training.trainer_shards and self.build_shard_pool:
+            self._engine.shard_pool = self.build_shard_pool(request.settings)
         self._evaluator = Evaluator(request.settings, self._engine.model, self._device)
         self._send(describe_model(self._engine.model, request.run_id))
 

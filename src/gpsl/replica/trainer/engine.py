@@ -18,6 +18,7 @@ from gpsl.model.value_log import ValueLog
 from gpsl.replica.messages.trainer_messages import RunPlan
 from gpsl.replica.trainer.cpu.threads import set_trainer_threads
 from gpsl.replica.trainer.optimizers.horizon_change import plan_schedulers
+from gpsl.replica.trainer.shards.pool import ShardPool
 from gpsl.replica.trainer.state.built_values import (
     BuiltValues,
     build_values,
@@ -50,6 +51,7 @@ class TrainingEngine:
         self._set_threads(PipelineSettings())
         self.model = SplitModel(load_task(settings), self._training.seed, device)
         self.model.reset_optimizers(PipelineSettings(), None)  # The first optimizer imports much of torch.
+        self.shard_pool: ShardPool | None = None
         self.plan: RunPlan
         self.server_trainer: ServerTrainer
         self.client_updater: ClientUpdater
@@ -94,7 +96,7 @@ class TrainingEngine:
             model.client.model, model.client.optimizer, model.weights_codec, model.is_pipelined
         )
         self._gradient_guard = ClientGradientGuard(model.client.model, model.server.model)
-        self.server_trainer = ServerTrainer(model, self._training, plan.layout, self._device)
+        self.server_trainer = ServerTrainer(model, self._training, plan.layout, self._device, self.shard_pool)
         self._reset_client_updater(plan.total_steps)
         if tree := trees.get("client_update"):
             self.client_updater.load_state(tree)

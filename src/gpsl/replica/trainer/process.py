@@ -13,7 +13,6 @@ from collections.abc import Callable
 from pathlib import Path
 
 import msgspec
-import numpy as np
 
 from gpsl.heap import retain_freed_memory
 from gpsl.processes import release_process_resources
@@ -23,6 +22,7 @@ from gpsl.replica.trainer.progress import ProgressTracker
 from gpsl.replica.trainer.task_package import install_run_package
 from gpsl.storage.blobs import read_blob
 from gpsl.transport.arena import Arena
+from gpsl.transport.blocking import receive_exactly
 from gpsl.transport.connection import LOCAL_SOCKET_BUFFER_BYTES
 from gpsl.transport.framing import HEADER, encode_frames
 from gpsl.transport.shared_buffer import BufferChannel
@@ -54,6 +54,7 @@ def serve_trainer(config: messages.TrainerConfig, coordinator_socket: socket.soc
     from gpsl.model.loading import select_device
     from gpsl.replica.trainer.build import describe_build
     from gpsl.replica.trainer.core import Trainer
+    from gpsl.replica.trainer.shards.pool import ShardPool
 
     # The client-side scheduler advances through a window before that window's update.
     warnings.filterwarnings("ignore", message=r"Detected call of `lr_scheduler.step\(\)` before")
@@ -64,6 +65,7 @@ def serve_trainer(config: messages.TrainerConfig, coordinator_socket: socket.soc
     logger.info("%s", build := describe_build(device, has_native_kernel))
     replies.put(messages.TrainerStarted(build))
     trainer = Trainer(device, replies.put, Arena(config.arena_descriptor), read_state)
+    trainer.build_shard_pool = lambda settings: ShardPool(settings, config, read_state, replies.put)
     directory = WorkingDirectory()
     while True:
         if trainer.has_work and requests.empty():
@@ -111,18 +113,8 @@ def _start_thread(description: str, function: Callable[[], None]) -> None:
 def _read_requests(source: socket.socket, requests: queue.SimpleQueue[messages.TrainerRequest]) -> None:
     decoder = msgspec.msgpack.Decoder(messages.TrainerRequest)
     while True:
-        (length,) = HEADER.unpack(_receive_exactly(source, HEADER.size))
-        requests.put(decoder.decode(_receive_exactly(source, length)))
-
-
-def _receive_exactly(source: socket.socket, length: int) -> memoryview:
-    buffer = remaining = np.empty(length, np.uint8).data
-    while remaining:
-        received_bytes = source.recv_into(remaining, 0, socket.MSG_WAITALL)
-        if received_bytes == 0:
-            raise EOFError
-        remaining = remaining[received_bytes:]
-    return buffer
+        (length,) = HEADER.unpack(receive_exactly(source, HEADER.size))
+        requests.put(decoder.decode(receive_exactly(source, length)))
 
 
 def _write_replies(

@@ -14,6 +14,7 @@ from dataclasses import dataclass
 
 import numpy as np
 import torch
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from gpsl.errors import TaskError
@@ -225,7 +226,9 @@ class TaskCheck:
         model.prepare_restore(trees, pipeline, self.total_steps)
         model.load_state(trees)
         del trees
-        training = replace(self.settings.training, batch_size=row_count, channels_last=False)
+        training = replace(
+            self.settings.training, batch_size=row_count, channels_last=False, trainer_shards=UNSET
+        )
         server_trainer, results = ServerTrainer(model, training, self.layout, self.device), {}
         for step in range(STEPS_BEFORE_RESTORE, STEP_COUNT):
             yield

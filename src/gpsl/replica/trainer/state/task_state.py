@@ -14,7 +14,7 @@ See journal/decisions/state-rule.md.
 
 import contextlib
 import weakref
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from typing import Any
 
 import numpy as np
@@ -209,9 +209,12 @@ class TaskState:
                 )
         return dict(sorted(values.items()))
 
-    def save_values(self, is_complete: bool = False) -> dict[str, Any]:
-        """Return the tree for `load_values`. It refers to live tensors, so encode it before the next step."""
-        values = self.list_values(is_complete)
+    def save_values(self, is_complete: bool = False, keys: Iterable[ValueKey] = ()) -> dict[str, Any]:
+        """Return the tree for `load_values`. It refers to live tensors, so encode it before the next step.
+
+        The values of `keys` are saved even if they are the built ones.
+        """
+        values = self.list_values(is_complete) | {key: self._read_value(key) for key in keys}
         # `SequentialLR` shares `_last_lr` with its inner scheduler, and assigns it again in each step.
         undeclared = {
             join_path(*key): x
@@ -246,7 +249,8 @@ class TaskState:
             if holder := self._find_holder(path, name):
                 holder.write_value(name, value)
             restored_values.append(value)
-        self._unseeded_keys = {x for x in tree.get("unseeded_keys", ()) if self._read_value(x) is not MISSING}
+        keys = tree.get("unseeded_keys", self._unseeded_keys)
+        self._unseeded_keys = {x for x in keys if self._read_value(x) is not MISSING}
         for digest in self._objects.digests:
             if isinstance(digest, LargeArrayHolder) and digest.path in tree.get("changed_arrays", ()):
                 digest.is_changed = True

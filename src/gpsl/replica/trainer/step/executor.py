@@ -47,6 +47,9 @@ class StepExecutor(ABC):
         self._training = training
         self._prepare_batch = prepare_batch
 
+    def begin_step(self, completed_steps: int, rows: torch.Tensor, labels: torch.Tensor) -> None:  # noqa: B027
+        """Called before each `run_pass`. Raise `TaskError` if this executor would change the step."""
+
     def run_pass(
         self,
         rows: torch.Tensor,

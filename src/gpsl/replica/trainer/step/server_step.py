@@ -14,6 +14,8 @@ from gpsl.ledger.layout import Layout
 from gpsl.model.randomness import derive_seed, seed_generators, seed_torch
 from gpsl.model.tensors import decode_rows, get_torch_dtype
 from gpsl.replica.trainer.cpu.native_burst import WindowRows
+from gpsl.replica.trainer.shards.executor import ShardedExecutor
+from gpsl.replica.trainer.shards.pool import ShardPool
 from gpsl.replica.trainer.stale_update.loss_curvature import LossCurvature
 from gpsl.replica.trainer.state.halves import SplitModel
 from gpsl.replica.trainer.step.executor import StepExecutor
@@ -51,7 +53,12 @@ class ServerTrainer:
     """Trains the server half of `model`. Build a new one after its optimizer or its state is replaced."""
 
     def __init__(
-        self, model: SplitModel, training: TrainingSettings, layout: Layout, device: torch.device
+        self,
+        model: SplitModel,
+        training: TrainingSettings,
+        layout: Layout,
+        device: torch.device,
+        shard_pool: ShardPool | None = None,
     ) -> None:
         self._state = model.state
         self._server = model.server
@@ -66,7 +73,11 @@ class ServerTrainer:
             and not training.channels_last
         )
         """Whether dequantized rows, which are a new tensor, are in the server model's input format."""
-        self._executor: StepExecutor = LocalExecutor(model, training, device, self._prepare_batch)
+        self._executor: StepExecutor = (
+            ShardedExecutor(shard_pool, model, training, device, self._prepare_batch)
+            if shard_pool
+            else LocalExecutor(model, training, device, self._prepare_batch)
+        )
 
     def train_window(
         self,
@@ -126,16 +137,14 @@ class ServerTrainer:
                 losses[step : step + len(burst_losses)] = torch.tensor(burst_losses, dtype=losses.dtype)
                 step += len(burst_losses)
                 continue
-            rows = transfers.read_activations(step)
+            rows, labels = transfers.read_activations(step), batches.read_labels(step)
+            self._executor.begin_step(completed_steps + step, rows, labels)
             seed_torch(device, first_seed + step)
             self._state.reset_transient_attributes()
             is_measured = measures_curvature and batches.needs_gradients and step == batches.step_count - 1
             with transfers.overlap_pass(step), self._server.watch_rates("compute_loss or the server model"):
                 losses[step], input_gradient = self._executor.run_pass(
-                    rows,
-                    batches.read_labels(step),
-                    batches.needs_gradients,
-                    curvatures.append if is_measured else None,
+                    rows, labels, batches.needs_gradients, curvatures.append if is_measured else None
                 )
             has_activation_gradient |= input_gradient is not None
             self._write_gradients(batches, step, input_gradient)
