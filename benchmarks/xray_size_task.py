@@ -42,9 +42,9 @@ CUTS = {
 
 
 @functools.cache
-def draw_rows(row_count, row_shape, correlation):
-    """Return standard normal rows in which adjacent values have `correlation`."""
-    noise = np.random.default_rng(0).standard_normal((row_count, *row_shape), np.float32)
+def draw_patterns(row_shape, correlation):
+    """Return `PATTERN_COUNT` standard normal rows in which adjacent values have `correlation`."""
+    noise = np.random.default_rng(0).standard_normal((PATTERN_COUNT, *row_shape), np.float32)
     coefficients = np.float32([math.sqrt(1 - correlation**2)]), np.float32([1, -correlation])
     return torch.from_numpy(scipy.signal.lfilter(*coefficients, noise.ravel()).reshape(noise.shape))
 
@@ -54,12 +54,13 @@ class ClientModel(nn.Module):
         super().__init__()
         self.cut = cut
         self.weights = nn.ParameterList(map(torch.randn, cut.parameter_shapes))
+        draw_patterns(cut.row_shape, cut.activation_correlation)  # A pass may not fill the cache.
 
     def forward(self, inputs):
         """An input is a pattern's index, followed by each channel's offset."""
         cut, total = self.cut, sum(weight.sum() for weight in self.weights)
         offsets = inputs[:, 1:] + GRADIENT_SCALE * (total - total.detach())
-        patterns = draw_rows(PATTERN_COUNT, cut.row_shape, cut.activation_correlation)
+        patterns = draw_patterns(cut.row_shape, cut.activation_correlation)
         rows = patterns.index_select(0, inputs[:, 0].long()).add_(offsets[:, :, None, None])
         rows.detach().clamp_(min=cut.min_activation)
         return rows
@@ -75,8 +76,9 @@ class PoolCorner(torch.autograd.Function):
 
     @staticmethod
     def backward(context, gradients):
-        patterns = draw_rows(len(gradients), context.cut.row_shape, context.cut.gradient_correlation)
-        return patterns * gradients[:, :, None, None], None
+        patterns = draw_patterns(context.cut.row_shape, context.cut.gradient_correlation)
+        rows = patterns.index_select(0, torch.arange(len(gradients)) % PATTERN_COUNT)
+        return rows.mul_(gradients[:, :, None, None]), None
 
 
 class ServerModel(nn.Module):
@@ -84,6 +86,7 @@ class ServerModel(nn.Module):
         super().__init__()
         value_count = MODEL_PARAMETER_COUNT - sum(map(math.prod, cut.parameter_shapes))
         self.cut, self.change_stride = cut, 1024
+        draw_patterns(cut.row_shape, cut.gradient_correlation)  # A step may not fill the cache.
         self.classifier = nn.Linear(cut.row_shape[0], CLASS_COUNT)
         self.unused_weight = nn.Parameter(torch.randn(value_count))
         self.register_buffer("moments", torch.randn(2 * value_count))
