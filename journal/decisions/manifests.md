@@ -23,9 +23,46 @@ A client holds one training dataset, and calls `load_dataset` again for any othe
 
 The last row is a loss against 0.6.0, which kept such an epoch until the client restarted.
 
+## Measurements
+
+CPU seconds of one client with 400,000 samples, on a loaded host, one run each, for 0.6.0 and for this design. A switch returns to an earlier open epoch.
+
+| Ids | First inventory | Next inventory | Switch |
+| --- | --: | --: | --: |
+| `has_fixed_order` | 0.30 → 0.15 | 0.08 → 0.05 | 0.01 → 0.01 |
+| Declared | 1.31 → 1.20 | 1.07 → 1.04 | 0.39 → 0.17 |
+| Declared, in two parts | 3.27 → 1.97 | 4.26 → 1.95 | 2.77 → 0.69 |
+| Content, a `TensorDataset` | 27.6 → 1.01 | 28.5 → 0.66 | 0.01 → 0.03 |
+
+- A dataset without ids of 20,000 samples at 0.5 ms each, on real processes: 0.6.0 hashed for up to 30 s at each epoch's end. The longest commit gap in 3 epochs is now 1.7 s. With `has_fixed_order` it was 3.6 s
+  on the same loaded host, and an earlier run under more load had 7.0 s. The first commit comes 12 s later than with `has_fixed_order`, which is the pass.
+- With 50 small images and 3 epochs, the inventories loaded 272 images, and now load 83: 77 in the first epoch and 3 in each later one. The scale is measured again only if its probes' versions change.
+  `SampleLoader`'s own probes are not counted.
+- py-lmdb 3.1.0 refuses a second `open` of one path. A Task that opens one database in both dataset methods, with augmentation and without ids, trains 3 epochs and is validated.
+
+## Not done
+
+Validation still has its own keys and its history of admissions. Its rule is stricter than "held-out records minus trained ids": it also skips new samples after a training
+sample has gone, which is all that catches a renamed one. Content keys for `ConcatDataset` parts with equal ids would stop the leak after an inserted part, but the change
+from one part to two would then skip every sample. Groups and declared versions are read from the dataset when validation or a recheck needs them, and are not yet columns of `Manifest`.
+
+## Changed tests
+
+| Tests | Change |
+| --- | --- |
+| Snapshots, use logs, proofs, content probes, resumed passes, row numbers as ids, the split rules of 0.5.0 | Deleted with their mechanisms |
+| Reordered or grown data without ids, which made the client depart | Each position must now keep its sample. |
+| Data without ids that has shrunk | The missing samples are a burst, and the drop guard holds the run. |
+| A redrawn `random_split` keeps its epoch | Exactly the moved samples are withdrawn, and no other gets a wrong target. The other cases use `split_dataset`. |
+| A new key without state accepts rounded inputs | It needs the first input's exact bits. Three expected failures, in which it accepted other data, now pass. |
+| A preloaded tail is checked without a load | That check loads the former epoch again. |
+| Moved parts with equal ids and private generators | Deleted: a generator's seed depends on its part's position, so those samples are withdrawn. |
+
 ## Failures and wrong guesses
 
 - A weak reference to the released dataset was to show whether a garbage collection is needed. It missed a cycle below a wrapper. A collection before
   every load is too slow for the changes between open epochs, so a failed call is now repeated once after one.
 - The first version assumed that a dataset object keeps its length. One that grew in place was hashed completely at every inventory.
 - Reloading only the training dataset after a correction left a stored validation split with its former labels.
+- A sample that differed in every load would have caused one pass after another. A second difference after a pass is now an error.
+- An older reproduction showed that a paused client no longer applied a renamed `labels.csv` to its next request. Its 2 s wait had begun only with that request.

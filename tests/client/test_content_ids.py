@@ -129,6 +129,20 @@ def test_next_manifest_of_a_slow_dataset_hashes_only_the_new_samples(tmp_path, m
     assert sorted(get_numbers(request_rows(worker, allocation, range(3100)))) == list(range(3100))
 
 
+def test_sample_that_changes_with_every_load_is_reported_after_one_pass(tmp_path):
+    class UnseededSamples(CountedSamples):
+        def __getitem__(self, index):
+            inputs, label = super().__getitem__(index)
+            return inputs + self.load_count * (index == 37), label
+
+    dataset = UnseededSamples(range(ROW_COUNT))
+    allocation = open_epoch(worker := start_worker(tmp_path, load_dataset=lambda _: dataset), 0)
+    dataset.load_count = 0
+    with pytest.raises(DataError, match="differs between two loads"):
+        request_rows(worker, allocation, range(ROW_COUNT))
+    assert dataset.load_count < 4 * ROW_COUNT
+
+
 def test_dataset_that_is_too_slow_to_hash_is_refused_with_the_remedy(tmp_path, monkeypatch):
     dataset = CountedSamples(range(100_000))
     monkeypatch.setattr(fingerprints, "time", Mock(monotonic=lambda: dataset.load_count))

@@ -297,3 +297,30 @@ def test_restart_without_some_dicom_files_loads_again_only_when_they_are_restore
         count_unreadable_rows()
     second = count_unreadable_rows()
     assert second[0] == 1 and count_unreadable_rows() == second
+
+
+def rewrite_ids_of_wrapped_part(images):
+    wrapper = SelectedImages(images, len(images))
+    wrapper.sample_ids = [f"north/{path}" for path in wrapper.sample_ids]
+    return add_unwrapped_part(wrapper)
+
+
+def test_corrected_patient_applies_to_a_wrapped_part_with_rewritten_ids(tmp_path):
+    assert (
+        count_rows_skipped_by_correction(create_wrapping_clinic(tmp_path, rewrite_ids_of_wrapped_part)) == 3
+    )
+
+
+def test_evaluation_skips_the_patient_of_a_wrapped_part_without_groups(tmp_path):
+    def load_dataset(_):
+        images = load_images(tmp_path, "labels.csv")
+        wrapper = SelectedImages(images, len(images))
+        del wrapper.sample_groups
+        return add_unwrapped_part(wrapper)
+
+    clinic = Clinic(tmp_path, "two files")
+    clinic.write_patients({clinic.training_paths[0]: clinic.validation_patient})
+    load_dataset(None)  # It writes the files of the other part.
+    clinic.worker = start_worker(tmp_path, load_dataset=load_dataset)
+    open_epoch(clinic.worker, 0)
+    assert clinic.count_validated_rows() == len(clinic.validation_paths) - 3

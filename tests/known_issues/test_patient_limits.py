@@ -4,11 +4,9 @@ import pytest
 
 from gpsl.data import dicom_patients
 from gpsl.protocol import client_messages as wire
-from tests.cli.image_task import load_images, write_labels
+from tests.cli.image_task import write_labels
 from tests.client.test_patient_changes import (
     Clinic,
-    SelectedImages,
-    add_unwrapped_part,
     count_rows_skipped_by_correction,
     create_wrapping_clinic,
     load_split,
@@ -58,13 +56,7 @@ def filter_and_rewrite_ids(images):
     return images
 
 
-def rewrite_ids_of_wrapped_part(images):
-    wrapper = SelectedImages(images, len(images))
-    wrapper.sample_ids = [f"north/{path}" for path in wrapper.sample_ids]
-    return add_unwrapped_part(wrapper)
-
-
-@pytest.mark.parametrize("wrap_images", [derive_groups, filter_and_rewrite_ids, rewrite_ids_of_wrapped_part])
+@pytest.mark.parametrize("wrap_images", [derive_groups, filter_and_rewrite_ids])
 def test_corrected_patient_applies_to_rewritten_ids_or_groups(tmp_path, wrap_images):
     assert count_rows_skipped_by_correction(create_wrapping_clinic(tmp_path, wrap_images)) == 3
 
@@ -81,19 +73,4 @@ def test_corrected_patient_applies_to_task_ids_after_a_repeated_load(tmp_path):
     open_epoch(worker, 0)
     assert count_rows_skipped_by_correction(clinic) == 3
     worker._source.call_load_dataset(0, 0)  # As after a corrected label.
-    assert clinic.count_validated_rows() == len(clinic.validation_paths) - 3
-
-
-def test_evaluation_skips_the_patient_of_a_wrapped_part_without_groups(tmp_path):
-    def load_dataset(_):
-        images = load_images(tmp_path, "labels.csv")
-        wrapper = SelectedImages(images, len(images))
-        del wrapper.sample_groups
-        return add_unwrapped_part(wrapper)
-
-    clinic = Clinic(tmp_path, "two files")
-    clinic.write_patients({clinic.training_paths[0]: clinic.validation_patient})
-    load_dataset(None)  # It writes the files of the other part.
-    clinic.worker = start_worker(tmp_path, load_dataset=load_dataset)
-    open_epoch(clinic.worker, 0)
     assert clinic.count_validated_rows() == len(clinic.validation_paths) - 3

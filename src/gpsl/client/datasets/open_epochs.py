@@ -202,10 +202,9 @@ class OpenEpochs:
         """Return whether `batch` has the samples that are listed at `rows`, or else locate all anew."""
         if data.listing.verify_batch(rows, batch):
             return True
-        known = data.listing.fingerprints
-        if np.array_equal(fingerprints := data.listing.hash_contents(), known):
-            raise DataError("a sample has changed between two loads from the same random state")
-        self._update_listing(data, data.listing, fingerprints)
+        self._update_listing(data, data.listing, data.listing.hash_contents())
+        if not data.listing.verify_batch(rows, batch):
+            raise DataError("a sample without an id differs between two loads from the same random state")
         return False
 
     def open_allocation(self, allocation: Allocation) -> EpochData:

@@ -72,7 +72,7 @@ class DatasetListing:
 
     def extract_fingerprints(self, manifest: Manifest) -> Array | None:
         """Return the fingerprints that `content_rows` have if the dataset has the order of `manifest`."""
-        if manifest.keys is None or manifest.versions is None or manifest.ids is not None:
+        if manifest.keys is None or manifest.versions is None:
             return None
         fingerprints: Array = np.stack([manifest.keys, manifest.versions], axis=1)[
             manifest.find_content_ids()

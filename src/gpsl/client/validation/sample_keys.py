@@ -16,7 +16,6 @@ from gpsl.client.datasets.dataset_source import DatasetSource
 from gpsl.client.datasets.sample_ids import hash_texts
 from gpsl.model.sample_groups import (
     Groups,
-    find_groups,
     read_sample_groups,
     read_split_groups,
 )
@@ -112,8 +111,8 @@ def list_group_keys(dataset: Any) -> Array:
 
 
 def list_keys_of_groups(dataset: Any, read_groups: Callable[[Any], Groups | None]) -> Array:
-    """Unlike `find_groups`, this follows wrappers."""
-    if (groups := find_groups(dataset, read_groups)) is not None:
+    """Unlike `find_groups`, this follows wrappers, also those of single parts."""
+    if (groups := read_groups(dataset)) is not None:
         return np.where([group is not None for group in groups], hash_texts(groups), np.uint64(0))
     if layer := _remove_layer(dataset):
         return list_keys_of_groups(layer[0], read_groups)[layer[1]]
