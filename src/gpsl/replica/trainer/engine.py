@@ -118,7 +118,8 @@ class TrainingEngine:
         losses, loss_curvature, has_gradient = yield from steps
         self.model.schedule_client_update(window.number, len(losses))
         self._gradient_guard.check_gradients()
-        self.model.server.update_average(len(losses))
+        if not self.server_trainer.follows_step_numbers:
+            self.model.server.update_average(len(losses))
         position = WindowPosition(window.completed_steps, len(losses), delay_windows)
         self._paired_window = None if position.is_exact else window
         return TrainedWindow(

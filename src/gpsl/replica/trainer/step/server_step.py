@@ -63,6 +63,10 @@ class ServerTrainer:
         self._state = model.state
         self._server = model.server
         self._training = training
+        self._seed_private_generators = model.seed_private_generators
+        self.follows_step_numbers = not model.client.parameters
+        """With a frozen client half, no result may depend on where the windows end. So all generators are
+        seeded, and the moving average is updated, for each step instead of each window."""
         self._layout = layout
         self._device = device
         self._has_threads = needs_threads(layout, training.batch_size, device)
@@ -139,6 +143,9 @@ class ServerTrainer:
                 continue
             rows, labels = transfers.read_activations(step), batches.read_labels(step)
             self._executor.begin_step(completed_steps + step, rows, labels)
+            if self.follows_step_numbers:
+                seed_generators(device, training.seed, "server window", completed_steps + step)
+                self._seed_private_generators(completed_steps + step)
             seed_torch(device, first_seed + step)
             self._state.reset_transient_attributes()
             is_measured = measures_curvature and batches.needs_gradients and step == batches.step_count - 1
@@ -156,6 +163,8 @@ class ServerTrainer:
                 batches.on_gradients()
             self._executor.update_weights(batches.needs_gradients)
             self._server.advance_scheduler(1)
+            if self.follows_step_numbers:
+                self._server.update_average(1)
             step += 1
         return StepResults(loss_values, curvatures[-1], has_activation_gradient)
 
@@ -163,6 +172,8 @@ class ServerTrainer:
         """Run steps before the window's last one, if they can be replayed unchecked. Return their losses."""
         server, transfers, losses = self._server, batches.rows, list[float]()
         if batches.step_count < MIN_BURST_WINDOW_STEPS or type(transfers) is not RowTransfers:
+            return losses
+        if self.follows_step_numbers and self._training.ema_decay:
             return losses
         if not (run_pass := self._executor.check_burst(batches.needs_gradients)):
             return losses
