@@ -4,11 +4,10 @@ WRITE_BYTES = 1000
 
 
 def test_only_the_newest_writes_stay_dirty(tmp_path, monkeypatch):
-    started, written_back = [], []
+    written_back = []
 
     def record_range(descriptor, offset, byte_count, flags):
-        is_awaited = flags == sparse_files._WRITE_AND_WAIT_FLAGS
-        (written_back if is_awaited else started).append((offset.value, byte_count.value))
+        written_back.append((offset.value, byte_count.value))
 
     monkeypatch.setattr(sparse_files._libc, "sync_file_range", record_range)
     monkeypatch.setattr(sparse_files, "WRITEBACK_BYTES", 2 * WRITE_BYTES)
@@ -17,7 +16,6 @@ def test_only_the_newest_writes_stay_dirty(tmp_path, monkeypatch):
         for address in (0, 4096):
             files.write_range(address, index * WRITE_BYTES, bytes(WRITE_BYTES))
     assert written_back == [(0, 2000), (0, 2000), (2000, 2000)]
-    assert started == [*written_back, (2000, 2000)]
     files.delete_file(4096, 7 * WRITE_BYTES)
     files.write_range(0, 10**6, bytes(9 * WRITE_BYTES))
     assert written_back[3:] == [(4000, 2000), (6000, 1000), (10**6, 9000)]

@@ -16,15 +16,13 @@ from typing import Protocol
 _FILE_PREFIX = "gpsl-rows-"
 _PUNCH_HOLE_MODE = 3
 """FALLOC_FL_KEEP_SIZE | FALLOC_FL_PUNCH_HOLE"""
-_WRITE_FLAGS, _WRITE_AND_WAIT_FLAGS = 2, 7
-"""SYNC_FILE_RANGE_WRITE, alone and with SYNC_FILE_RANGE_WAIT_BEFORE and SYNC_FILE_RANGE_WAIT_AFTER."""
+_WRITE_AND_WAIT_FLAGS = 7
+"""SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER"""
 DIRTY_MEMORY_FRACTION = 0.02
 """Linux would collect 10% and then write it at once, which delays every fsync of the log. With less, a small
 store would write rows that are deleted seconds later. See journal/decisions/row-store-speed.md."""
 WRITEBACK_BYTES = 2**20
 """Consecutive writes to a file are written back together, up to this size."""
-MAX_WRITEBACK_BYTES = 2**24
-"""The write-back that may be under way. Waiting for each range would bound the rate by the disk's latency."""
 _libc = ctypes.CDLL(None, use_errno=True)
 
 
@@ -85,9 +83,7 @@ class DiskFiles:
         self._dirty_ranges: deque[_DirtyRange] = deque()
         self._last_ranges: dict[int, _DirtyRange] = {}
         """The newest of `_dirty_ranges`, by address."""
-        self._writeback_ranges: deque[_DirtyRange] = deque()
-        self._dirty_bytes = self._writeback_bytes = 0
-        """The second is the part of the first that is in `_writeback_ranges`."""
+        self._dirty_bytes = 0
 
     def measure_free_bytes(self) -> int:
         """Return the free bytes of the directory's file system. Create the directory if it is missing."""
@@ -110,11 +106,8 @@ class DiskFiles:
             self._dirty_ranges.append(last)
         last.byte_count += len(data)
         self._dirty_bytes += len(data)
-        max_cached_bytes = self._max_dirty_bytes - min(MAX_WRITEBACK_BYTES, self._max_dirty_bytes // 4)
-        while self._dirty_bytes - self._writeback_bytes > max_cached_bytes:
-            self._start_write_back(self._dirty_ranges.popleft())
         while self._dirty_bytes > self._max_dirty_bytes:
-            self._finish_write_back(self._writeback_ranges.popleft())
+            self._write_back(self._dirty_ranges.popleft())
 
     def read_range(self, address: int, offset: int, byte_count: int) -> bytes:
         with self._open_file(address, os.O_RDONLY) as descriptor:
@@ -134,23 +127,14 @@ class DiskFiles:
             with contextlib.suppress(OSError):
                 path.unlink()
 
-    def _start_write_back(self, dirty: _DirtyRange) -> None:
-        self._writeback_ranges.append(dirty)
-        self._writeback_bytes += dirty.byte_count
+    def _write_back(self, dirty: _DirtyRange) -> None:
+        """An error is ignored: the reader of the data finds it."""
+        self._dirty_bytes -= dirty.byte_count
         if self._last_ranges[dirty.address] is dirty:
             del self._last_ranges[dirty.address]
-        self._sync_range(dirty, _WRITE_FLAGS)
-
-    def _finish_write_back(self, dirty: _DirtyRange) -> None:
-        self._dirty_bytes -= dirty.byte_count
-        self._writeback_bytes -= dirty.byte_count
-        self._sync_range(dirty, _WRITE_AND_WAIT_FLAGS)
-
-    def _sync_range(self, dirty: _DirtyRange, flags: int) -> None:
-        """An error is ignored: the reader of the data finds it."""
         with contextlib.suppress(OSError), self._open_file(dirty.address, os.O_WRONLY) as descriptor:
             offset, byte_count = ctypes.c_int64(dirty.offset), ctypes.c_int64(dirty.byte_count)
-            _libc.sync_file_range(descriptor, offset, byte_count, flags)
+            _libc.sync_file_range(descriptor, offset, byte_count, _WRITE_AND_WAIT_FLAGS)
 
     @contextlib.contextmanager
     def _ignore_missing_file(self, address: int) -> Iterator[None]:
