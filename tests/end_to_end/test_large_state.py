@@ -10,7 +10,7 @@ from tests.end_to_end.test_replica_faults import corrupt_file, get_roles, wait_f
 from tests.training.tasks import ConfigurableTask
 
 TASK = {"optimizer": "adamw"}
-OPTIONS = {"task": f"{__name__}:LargeTask", "checkpoint_interval_steps": 5, "keep_checkpoints": 2}
+OPTIONS = {"checkpoint_interval_steps": 5, "keep_checkpoints": 2}
 
 
 class Padding(torch.nn.Module):
@@ -29,17 +29,18 @@ class LargeTask(ConfigurableTask):
 
 
 @pytest.mark.slow
-def test_run_survives_a_corrupt_frozen_part_and_a_leader_kill(tmp_path):
+def test_run_survives_a_corrupt_frozen_part_and_a_leader_kill(tmp_path, monkeypatch):
+    monkeypatch.setattr("tests.end_to_end.cluster.TASK_NAME", f"{__name__}:LargeTask")
     with Cluster(tmp_path, replica_count=3) as cluster:
         expected = cluster.train(TASK, **OPTIONS)
         cluster.start_run(TASK, pause_step=22, **OPTIONS)
         wait_for_catch_up(cluster, 22)
         leader, *_ = get_roles(cluster)
         first, *_, last = cluster.call_leader(api.ListRuns(), api.RunList).runs[-1].checkpoints
-        (digest,) = set(first.state_parts) & set(last.state_parts)
+        digests = set(first.state_parts) & set(last.state_parts)
         directory = cluster.directory.get_replica_state(leader) / "consensus"
-        frozen_bytes = read_blob(directory, digest)
-        assert len(frozen_bytes) == 20_000_000
+        assert sum(len(read_blob(directory, digest)) for digest in digests) == 20_000_000
+        frozen_bytes = read_blob(directory, digest := min(digests))
         corrupt_file(directory / get_blob_path(digest))
         assert cluster.run(cluster.operator.read_state(first)).parts[digest] == frozen_bytes
         cluster.poll_until(lambda: (directory / get_blob_path(digest)).read_bytes() == frozen_bytes)
