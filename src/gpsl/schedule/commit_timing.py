@@ -4,6 +4,7 @@ That holds only for a frozen client half. See journal/decisions/grouped-commits.
 """
 
 import dataclasses
+import math
 
 WINDOW_S = 0.5
 """The trainer's time for one window. Each window costs the coordinator some work for each of its clients."""
@@ -21,7 +22,8 @@ GROUPS_PER_STORE = 3
 class CommitTimer:
     step_s: float | None = None
     """The trainer's time for a step of the last window."""
-    _next_state_time: float | None = None
+    _next_state_time: float = -math.inf
+    _commit_s: float = 0.0
 
     def choose_window_steps(self, max_steps: int) -> int:
         """A new leader begins with single steps, so that its first commit waits for few rows."""
@@ -30,7 +32,12 @@ class CommitTimer:
         return max_steps if self.step_s * max_steps <= WINDOW_S else max(1, int(WINDOW_S / self.step_s))
 
     def is_state_due(self, now: float) -> bool:
-        return self._next_state_time is None or now >= self._next_state_time
+        return now >= self._next_state_time
 
     def record_commit(self, trained_at: float, committed_at: float) -> None:
-        self._next_state_time = trained_at + COMMIT_INTERVAL_FACTOR * (committed_at - trained_at)
+        """Use the shorter of the last two commit times, so that one slow commit does not delay the next.
+
+        A new leader's first commit is often slow, because a restarted replica catches up meanwhile.
+        """
+        previous_s, self._commit_s = self._commit_s, committed_at - trained_at
+        self._next_state_time = trained_at + COMMIT_INTERVAL_FACTOR * min(previous_s, self._commit_s)
