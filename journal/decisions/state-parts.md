@@ -36,7 +36,7 @@ The layout depends on the earlier commits, so two runs with equal weights may ha
 | --- | --- | --- |
 | Three replicas, 200 MB frozen: a follower's bytes a step; steps/s | 153 MB; 0.55 (on another host) | 15 kB; 24 |
 | The trainer's CPU time for an exact step of the synthetic Task, the least of 1,000, in three alternated runs | 3.4, 3.8, 3.9 ms | 3.4, 3.7, 3.7 ms |
-| A single replica's memory after the Task's check, with 800 MB frozen | 10.0 GB | 4.1 GB |
+| A single replica's memory after the Task's check, with 800 MB frozen | 10.0 GB (on another host) | 1.9 GB |
 | The trainer's peak during that check, with 378 MiB frozen, in copies of the model | 9.3 | 5.2 |
 | The peak memory of an export from 1 GB of state, above the imports | 2,885 MiB | 1,282 MiB |
 | Synchronizations and transfers of a commit on the emulated device: ResNet-18; DenseNet-121 | 593; 3,163 | 25; 17 (another cut, and stale windows) |
