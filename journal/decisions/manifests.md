@@ -50,13 +50,17 @@ from one part to two would then skip every sample. Groups and declared versions 
 
 | Tests | Change |
 | --- | --- |
-| Snapshots, use logs, proofs, content probes, resumed passes, row numbers as ids, the split rules of 0.5.0 | Deleted with their mechanisms |
+| Snapshots, use logs, proofs, content probes, row numbers as ids, the split rules of 0.5.0 | Deleted with their mechanisms |
 | Reordered or grown data without ids, which made the client depart | Each position must now keep its sample. |
 | Data without ids that has shrunk | The missing samples are a burst, and the drop guard holds the run. |
 | A redrawn `random_split` keeps its epoch | Exactly the moved samples are withdrawn, and no other gets a wrong target. The other cases use `split_dataset`. |
 | A new key without state accepts rounded inputs | It needs the first input's exact bits. Three expected failures, in which it accepted other data, now pass. |
+| A row that changes between a restart and the resumed pass is hashed again | Only within one process. Otherwise its load finds the change, and it is withdrawn. |
 | A preloaded tail is checked without a load | That check loads the former epoch again. |
 | Moved parts with equal ids and private generators | Deleted: a generator's seed depends on its part's position, so those samples are withdrawn. |
+
+The earlier releases' reproductions of sample, row and validation bugs pass unchanged, and none is retired. Two need another expectation for other changes:
+`replaced_host_loses_sample_list` gets exit code 3 from the lookup, because records are lost, and `failover_leaves_third_copy_of_rows` waits for one particular successor, which was not elected.
 
 ## Failures and wrong guesses
 
@@ -66,3 +70,5 @@ from one part to two would then skip every sample. Groups and declared versions 
 - Reloading only the training dataset after a correction left a stored validation split with its former labels.
 - A sample that differed in every load would have caused one pass after another. A second difference after a pass is now an error.
 - An older reproduction showed that a paused client no longer applied a renamed `labels.csv` to its next request. Its 2 s wait had begun only with that request.
+- A pass was first kept only in memory, since it is bounded. A client with shorter shifts then never reported, so it now saves its progress, which the next attempt treats like an earlier epoch's ids.
+- With equal labels, a reshuffled dataset whose inputs depend on the epoch looked like corrections in place, so a boundary step repeated samples. That check now compares the inputs themselves.

@@ -1,4 +1,4 @@
-"""The pass over a dataset without ids stops with the client's hours, and is repeated afterwards."""
+"""The pass over a dataset without ids stops with the client's hours, and continues after a restart."""
 
 import contextlib
 import errno
@@ -86,14 +86,28 @@ def test_inventory_is_interrupted_only_once_and_has_the_same_result(tmp_path):
     assert site.run_period(float("inf")) == allocation
 
 
-@pytest.mark.parametrize("is_restarted", [False, True])
+@pytest.mark.parametrize("has_moved_rows", [False, True])
+def test_pass_continues_after_each_restart_unless_rows_have_moved(tmp_path, monkeypatch, has_moved_rows):
+    monkeypatch.setattr(fingerprints, "MIN_SAVE_INTERVAL_S", 0)
+    monkeypatch.setattr(fingerprints, "SAVE_INTERVAL_FACTOR", 0)
+    site, period_count = Site(tmp_path), 1
+    while not (allocation := site.run_period()):
+        period_count += 1
+        assert period_count <= 6
+        if has_moved_rows and period_count == 2:
+            site.numbers.reverse()
+        site.restart_worker()
+    assert period_count >= 3 + has_moved_rows
+    delete_state(tmp_path)
+    site.restart_worker()
+    assert site.run_period(float("inf")) == allocation
+
+
 @pytest.mark.parametrize("changed_row", [7, 100, 333])
-def test_row_that_changed_during_the_first_interruption_is_hashed_again(tmp_path, changed_row, is_restarted):
+def test_row_that_changed_during_the_first_interruption_is_hashed_again(tmp_path, changed_row):
     site = Site(tmp_path)
     assert site.run_period() is None
     site.numbers[changed_row] = -3
-    if is_restarted:
-        site.restart_worker()
     allocation = site.run_period(float("inf"))
     assert "skips 1 of 20" in describe_skips(site.worker.split_summary, bytes(16))
     delete_state(tmp_path)

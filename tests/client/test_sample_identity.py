@@ -194,6 +194,24 @@ def test_head_avoids_the_tail_in_a_reordered_dataset(tmp_path, load_dataset):
     assert set(get_numbers(tail)).isdisjoint(get_numbers(head))
 
 
+def test_head_avoids_the_tail_if_the_order_and_the_inputs_change_and_all_labels_are_equal(tmp_path):
+    class UnlabelledSamples(NumberedSamples):
+        def __getitem__(self, index):
+            return super().__getitem__(index)[0], 0
+
+    def list_numbers(allocation, indices):
+        dataset = worker._epochs.select_epoch(worker._epochs.data_by_epoch[allocation.epoch]).loader.dataset
+        return {dataset.numbers[index] for index in indices}
+
+    worker = start_worker(
+        tmp_path, 2, load_dataset=lambda client: UnlabelledSamples(torch.randperm(60), offset=client.epoch)
+    )
+    previous = open_epoch(worker, 0)
+    expected = list_numbers(previous, worker._epochs.build_order(previous)[:20])
+    allocation = open_epoch(worker, 1, previous, range(20))
+    assert list_numbers(allocation, allocation.excluded) == expected
+
+
 def finish_run(directory):
     """Return the allocation of the epoch after the last one, and the numbers of its borrowed samples."""
     worker = start_worker(directory, load_dataset=lambda _: NumberedSamples(range(100)))

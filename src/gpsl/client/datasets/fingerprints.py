@@ -9,7 +9,7 @@ import hashlib
 import math
 import statistics
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 
 import numpy as np
@@ -28,6 +28,9 @@ SEED_KEY = "fingerprint"
 HASH_BYTES = 8
 MAX_REHASH_S = 0.5
 """A pass that has found no change in this time keeps the known fingerprints of the other rows."""
+MIN_SAVE_INTERVAL_S = 0.1
+SAVE_INTERVAL_FACTOR = 20
+"""The interval between two saves of a pass is at least this multiple of their duration."""
 PASS_TIMEOUT_FACTOR = 5
 """Of `departure_timeout_s`. The leader awaits a client that reports its loads for 6 times that value."""
 MIN_LOAD_ATTEMPTS = 3
@@ -55,13 +58,19 @@ class RowHasher:
         """Whether a batch gives the fingerprints of its rows. None until one has been tried."""
 
     def hash_dataset(
-        self, rows: Array, known: Array | None, timeout_factor: int = PASS_TIMEOUT_FACTOR
+        self,
+        rows: Array,
+        known: Array | None,
+        timeout_factor: int = PASS_TIMEOUT_FACTOR,
+        save_progress: Callable[[Array], None] | None = None,
+        is_resumed: bool = False,
     ) -> Array:
         """Return the fingerprints of `rows`, or raise `SlowDatasetError`.
 
         `known` has those of the first of `rows` from an earlier pass. They are hashed again in a random
         order, and are kept if none has changed within `MAX_REHASH_S`. So a caller that passes them must
-        verify each row that it uses.
+        verify each row that it uses. A long pass gives `save_progress` the `known` for its next attempt,
+        which `is_resumed`, and compares only one chunk.
         """
         fingerprints, is_hashed = np.zeros((len(rows), 2), "<u8"), np.zeros(len(rows), bool)
         if known is not None and len(known) <= len(rows):
@@ -72,14 +81,21 @@ class RowHasher:
                 fingerprints[offsets], is_hashed[offsets] = self.hash_rows(rows[offsets]), True
                 if (fingerprints[offsets] != known[offsets]).any():
                     break
-                if time.monotonic() > deadline:
+                if is_resumed or time.monotonic() > deadline:
                     fingerprints[: len(known)] = known
                     is_hashed[: len(known)] |= known[:, 0] != UNREADABLE_KEY
                     break
         pending = np.flatnonzero(~is_hashed)
         timeout_s = timeout_factor * get_pass_timeout_s(self._reader)
+        save_at = time.monotonic() + MIN_SAVE_INTERVAL_S
         for chunk in iterate_chunks(len(pending), timeout_s, MAX_CHUNK_ROWS):
-            fingerprints[pending[chunk]] = self.hash_rows(rows[pending[chunk]])
+            offsets = pending[chunk]
+            fingerprints[offsets] = self.hash_rows(rows[offsets])
+            if save_progress and (started_at := time.monotonic()) >= save_at:
+                save_progress(fingerprints[: offsets[-1] + 1])
+                save_at = started_at + max(
+                    MIN_SAVE_INTERVAL_S, SAVE_INTERVAL_FACTOR * (time.monotonic() - started_at)
+                )
         return fingerprints
 
     def hash_rows(self, rows: Array) -> Array:

@@ -9,6 +9,7 @@ from gpsl.client.datasets.manifest import (
     MISSING,
     Manifest,
     SampleList,
+    has_other_inputs,
     is_replaced,
     match_samples,
     translate_tail,
@@ -110,8 +111,7 @@ class InventoryTaker:
         """
         source, manifest = self._source, data.current_list.manifest
         indices = translate_tail(former.manifest, manifest, tail)
-        is_shuffled = tail and len(data.listing.content_rows) and source.has_random_order(data.epoch)
-        if not (is_shuffled and is_replaced(former.manifest, match_samples(former.manifest, manifest))):
+        if not (tail and source.has_random_order(data.epoch) and has_other_inputs(former.manifest, manifest)):
             return indices
         with convert_task_errors("load_dataset"):
             reader = source.open_training_reader(source.call_load_dataset(data.epoch, data.epoch - 1)[0])

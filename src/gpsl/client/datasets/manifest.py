@@ -12,6 +12,7 @@ from collections.abc import Sequence
 
 import numpy as np
 
+from gpsl.client.datasets.key_sets import find_members
 from gpsl.sampling.draws import Array
 
 MISSING = -1
@@ -106,6 +107,13 @@ def translate_tail(former: Manifest, current: Manifest, tail: Sequence[int]) -> 
         return index if has_content_id[index] and index < len(is_new) and is_new[index] else None
 
     return list(map(translate_index, tail))
+
+
+def has_other_inputs(former: Manifest, current: Manifest) -> bool:
+    """Return whether `current` lacks the input of most content ids of `former`, even if they match."""
+    if former.keys is None or current.keys is None:
+        return False
+    return is_replaced(former, np.where(find_members(former.keys, current.keys), 0, MISSING))
 
 
 def is_replaced(manifest: Manifest, matches: Array) -> bool:

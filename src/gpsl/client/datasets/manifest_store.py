@@ -6,6 +6,7 @@ that nobody else can test a guessed id: the client's own, or, in case of a new k
 
 The ids are saved by `gpsl.client.datasets.sample_list`. A manifest with keys has a second file, whose
 format 1 is one `gpsl.storage.records` record: the version byte, and each sample's key and version.
+The progress of an epoch's pass over its samples has the same format.
 """
 
 import contextlib
@@ -28,6 +29,7 @@ from gpsl.client.datasets.sample_list import (
     save_sample_ids,
 )
 from gpsl.ledger.commands import Allocation
+from gpsl.sampling.draws import Array
 from gpsl.storage.files import LocalFileSystem, write_file_atomically
 from gpsl.storage.records import encode_record, iterate_records
 
@@ -65,24 +67,26 @@ class ManifestStore:
         if manifest.ids is not None:
             save_sample_ids(self._lists_directory, allocation.digest, manifest.ids, self._salt)
         if manifest.keys is not None and manifest.versions is not None and _has_hashes(allocation):
-            columns = np.stack([manifest.keys, manifest.versions], axis=1)
-            record, path = encode_record(_FORMAT_VERSION + columns.tobytes()), self._get_path(allocation)
-            self.directory.mkdir(parents=True, exist_ok=True)
-            if self._is_synced:
-                write_file_atomically(path, record)
-                for parent in self.directory.parents[:2]:  # The directories may be as new as the file.
-                    LocalFileSystem(parent).sync("")
-            else:
-                path.write_bytes(record)
+            self._write_columns(
+                self._get_path(allocation), np.stack([manifest.keys, manifest.versions], axis=1)
+            )
 
-    def read_keys(self, allocation: Allocation) -> Manifest | None:
-        """Return the saved manifest without its ids, or None if it has no keys, or they are lost."""
-        with contextlib.suppress(OSError):
-            for payload in iterate_records(self._get_path(allocation).read_bytes()):
-                if payload[:1] == _FORMAT_VERSION:
-                    columns = np.frombuffer(bytes(payload[1:]), "<u8").reshape(-1, 2)
-                    return Manifest(len(columns), None, columns[:, 0], columns[:, 1])
-        return None
+    def save_progress(self, epoch: int, fingerprints: Array) -> None:
+        with contextlib.suppress(OSError):  # Without the file, a restart repeats the pass.
+            self._write_columns(self._get_progress_path(epoch), fingerprints)
+
+    def delete_progress(self, epoch: int) -> None:
+        self._get_progress_path(epoch).unlink(missing_ok=True)
+
+    def read_progress(self, epoch: int) -> Array | None:
+        return _read_columns(self._get_progress_path(epoch))
+
+    def read_fingerprints(self, allocation: Allocation) -> Array | None:
+        """Return those of the samples of `allocation` that have content ids."""
+        columns = _read_columns(self._get_path(allocation))
+        return (
+            None if columns is None else columns[Manifest(len(columns), None, *columns.T).find_content_ids()]
+        )
 
     def find_manifest(
         self, allocation: Allocation, current: Manifest, get_input_salt: Callable[[], bytes]
@@ -91,8 +95,10 @@ class ManifestStore:
         count, digest = allocation.sample_count, allocation.digest
         has_no_ids = digest == compute_list_digest(count, b"")
         ids = None if has_no_ids else read_sample_ids(self._lists_directory, digest)
-        if (has_no_ids or ids is not None) and (saved := self.read_keys(allocation)):
-            return Manifest(count, ids, saved.keys, saved.versions)
+        if (has_no_ids or ids is not None) and (
+            columns := _read_columns(self._get_path(allocation))
+        ) is not None:
+            return Manifest(count, ids, *columns.T)
         if ids is not None and (
             current.keys is None or self._is_committed(allocation, Manifest(count, ids), bytes)
         ):
@@ -136,8 +142,30 @@ class ManifestStore:
             return compute_list_digest(manifest.sample_count, b"")
         return compute_list_digest(manifest.ids, self._salt)
 
+    def _write_columns(self, path: Path, columns: Array) -> None:
+        record = encode_record(_FORMAT_VERSION + columns.tobytes())
+        self.directory.mkdir(parents=True, exist_ok=True)
+        if self._is_synced:
+            write_file_atomically(path, record)
+            for parent in self.directory.parents[:2]:  # The directories may be as new as the file.
+                LocalFileSystem(parent).sync("")
+        else:
+            path.write_bytes(record)
+
+    def _get_progress_path(self, epoch: int) -> Path:
+        return self.directory / f"{epoch}-progress"
+
     def _get_path(self, allocation: Allocation) -> Path:
         return self.directory / f"{allocation.epoch}-{allocation.content_probes[:_HASH_BYTES].hex()}.keys"
+
+
+def _read_columns(path: Path) -> Array | None:
+    """Return None if the file is missing or damaged."""
+    with contextlib.suppress(OSError):
+        for payload in iterate_records(path.read_bytes()):
+            if payload[:1] == _FORMAT_VERSION:
+                return np.frombuffer(bytes(payload[1:]), "<u8").reshape(-1, 2)
+    return None
 
 
 def _has_hashes(allocation: Allocation) -> bool:

@@ -116,6 +116,8 @@ class OpenEpochs:
         self._labels_files: list[LabelsFile] = []
         """The files of the last successful load."""
         self._correction_count = 0
+        self._hashed_epochs: set[int] = set()
+        """The epochs for which this process has begun a pass. Another one must see the present data."""
         self._last_fingerprints: Array | None = None
         self._scale: tuple[tuple[object, ...], InputScale] = (), InputScale()
         """The last measurement, with a key that changes with the data behind it."""
@@ -168,17 +170,7 @@ class OpenEpochs:
         former_paths = self._unavailable_paths
         self._unavailable_paths = frozenset(paths) if former_paths is None else former_paths & paths
         data.unavailable_paths, data.labels_files = self._unavailable_paths, self._labels_files
-        listing, saved = (
-            self._list_dataset(data),
-            self.manifests.read_keys(allocation) if allocation else None,
-        )
-        known = listing.extract_fingerprints(saved) if saved else self._last_fingerprints
-        fingerprints = listing.hash_contents(known)
-        is_changed = known is not None and len(known) == len(fingerprints) and (known != fingerprints).any()
-        if len(fingerprints) and (is_changed or self.source.has_random_order(epoch)):
-            self._check_repeatability(data)
-            fingerprints = (listing := self._list_dataset(data)).hash_contents(fingerprints)
-        self._set_listing(data, listing, fingerprints)
+        self._list_new_epoch(data, allocation)
         now = time.monotonic()
         data.reload_at = now + max(MIN_RELOAD_INTERVAL_S, RELOAD_INTERVAL_FACTOR * (now - started_at))
         first_epoch = min(self._training_epoch, epoch - 1)
@@ -289,6 +281,25 @@ class OpenEpochs:
         data.loader.on_load, data.needs_load, data.call_count = source.on_load, False, -1
         self._loaded, self._labels_files, self._correction_count = data, source.labels_files, 0
 
+    def _list_new_epoch(self, data: EpochData, allocation: Allocation | None) -> None:
+        """Begin the pass from the saved manifest, an earlier process's pass, or the last epoch's."""
+        listing, store, epoch = self._list_dataset(data), self.manifests, data.epoch
+        if len(rows := listing.content_rows) == 0:
+            return self._set_listing(data, listing, listing.fingerprints)
+        saved = store.read_fingerprints(allocation) if allocation else None
+        progress = store.read_progress(epoch) if saved is None and epoch not in self._hashed_epochs else None
+        self._hashed_epochs.add(epoch)
+        known = next((x for x in (saved, progress, self._last_fingerprints) if x is not None), None)
+        save_progress = functools.partial(store.save_progress, epoch)
+        fingerprints = listing.hasher.hash_dataset(
+            rows, known, save_progress=save_progress, is_resumed=progress is not None
+        )
+        is_changed = known is not None and len(known) == len(rows) and (known != fingerprints).any()
+        if is_changed or self.source.has_random_order(epoch):
+            self._check_repeatability(data)
+            fingerprints = (listing := self._list_dataset(data)).hash_contents(fingerprints)
+        self._set_listing(data, listing, fingerprints)
+
     def _check_repeatability(self, data: EpochData) -> None:
         """Faults change the number of calls, so they must not change the order of the manifest."""
         signature = compute_signature(data.loader)
@@ -352,6 +363,7 @@ class OpenEpochs:
             self.select_epoch(data)
 
     def _apply_allocation(self, data: EpochData, allocation: Allocation) -> None:
+        self.manifests.delete_progress(allocation.epoch)
         known = [(data.allocation, data.committed_list.manifest)] if data.allocation else []
         known += [data.inventory] if data.inventory else []
         manifest = next(

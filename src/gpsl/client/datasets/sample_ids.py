@@ -34,7 +34,7 @@ class DatasetListing:
         self, reader: RowReader, sample_ids: Sequence[str] | None, data_directory: Path | None
     ) -> None:
         """`sample_ids` is the result of `Task.get_sample_ids`. `build_list` completes the listing."""
-        self._row_count, self._hasher = reader.row_count, RowHasher(reader)
+        self._row_count, self.hasher = reader.row_count, RowHasher(reader)
         self._ids: list[str] | None = None
         self._order: Array | None = None
         ids = check_sample_ids(sample_ids, reader.row_count)
@@ -65,19 +65,10 @@ class DatasetListing:
     def hash_contents(self, known: Array | None = None) -> Array:
         """Return the fingerprints of `content_rows`; see `RowHasher.hash_dataset`."""
         return (
-            self._hasher.hash_dataset(self.content_rows, known)
+            self.hasher.hash_dataset(self.content_rows, known)
             if len(self.content_rows)
             else self.fingerprints
         )
-
-    def extract_fingerprints(self, manifest: Manifest) -> Array | None:
-        """Return the fingerprints that `content_rows` have if the dataset has the order of `manifest`."""
-        if manifest.keys is None or manifest.versions is None:
-            return None
-        fingerprints: Array = np.stack([manifest.keys, manifest.versions], axis=1)[
-            manifest.find_content_ids()
-        ]
-        return fingerprints
 
     def verify_batch(self, rows: Array, batch: tuple[Any, torch.Tensor]) -> bool:
         """Return whether `rows`, which have just loaded `batch`, still have their content ids.
@@ -90,7 +81,7 @@ class DatasetListing:
         expected, is_unverified = self.fingerprints[offsets], self.content_rows[offsets] == rows
         if is_unverified.any() and (actual := hash_batch_rows(batch, len(rows))) is not None:
             is_unverified &= (actual != expected).any(axis=1)
-        return np.array_equal(self._hasher.hash_rows(rows[is_unverified]), expected[is_unverified])
+        return np.array_equal(self.hasher.hash_rows(rows[is_unverified]), expected[is_unverified])
 
 
 def check_sample_ids(sample_ids: Iterable[object] | None, row_count: int) -> list[str] | None:
