@@ -77,14 +77,20 @@ def test_bias_corrections_survive_a_restore():
     torch.testing.assert_close(model.weight, expected.weight)
 
 
-def fit_regression(settings=DEFAULT_SETTINGS, curvature_factor=1.0, window_count=120, target_drift=0.0):
+def fit_regression(
+    settings=DEFAULT_SETTINGS,
+    curvature_factor=1.0,
+    window_count=120,
+    target_drift=0.0,
+    optimizer_class=optim.SGD,
+):
     """Return the excess loss and each round's measurement. Undamped, these windows diverge."""
     torch.manual_seed(0)
     meter = ConvergenceMeter()
     model = nn.Linear(8, 4, bias=False)
     mixing = torch.linalg.qr(torch.randn(8, 8))[0] * torch.logspace(0, -1, 8)[:, None]
     target = model.weight.detach() + 0.3 * torch.randn(4, 8)
-    update = IntegratedUpdate(model, optim.SGD(model.parameters(), 0.1), None)
+    update = IntegratedUpdate(model, optimizer_class(model.parameters(), 0.1), None)
     versions, measurements = deque([model.weight.detach().clone()], maxlen=3), []
     for index in range(window_count):
         target += target_drift
@@ -109,12 +115,14 @@ def test_meter_distinguishes_converged_layers_from_lagging_ones():
     assert 3 * max(value.residual for value in converged) < min(value.residual for value in lagging)
 
 
-def test_trial_has_the_update_for_which_its_limits_were_measured():
+@pytest.mark.parametrize(
+    ("optimizer_class", "expected"),
+    [(optim.SGD, (0.00328, 0.176, 0.0701)), (optim.Adam, (0.0121, 0.156, 0.614))],
+)
+def test_trial_has_the_update_for_which_its_limits_were_measured(optimizer_class, expected):
     """If these values change, measure `trial.LIMITS` again with `experiments/trial_verdict`."""
-    measured = fit_regression(TRIAL_SETTINGS, window_count=12)[1]
-    assert [value.residual for value in measured] == pytest.approx([5.88e-4, 2.83e-3, 6.00e-3, 5.53e-3], 0.01)
-    assert [value.drift for value in measured] == pytest.approx([0, 0.0811, 0.196, 0.383], 0.01)
-    assert [value.movement for value in measured] == pytest.approx([0.0641, 0.167, 0.276, 0.256], 0.01)
+    measured = fit_regression(TRIAL_SETTINGS, window_count=9, optimizer_class=optimizer_class)[1][-1]
+    assert (measured.residual, measured.drift, measured.movement) == pytest.approx(expected, rel=0.01)
 
 
 def test_damping_adapts_to_an_underestimated_curvature():

@@ -52,9 +52,9 @@ class UpdateSettings(NamedTuple):
     rate_gain: float = 1.0
     """Multiplies the Task's rate. Only a trial raises it, because its verdict checks the result."""
     updates_basis_first: bool = False
-    """Whether a window's step uses a basis that includes the window's own noise.
+    """Whether a window's step with Adam or AdamW uses a basis that includes the window's own noise.
 
-    That costs accuracy under weight decay, so only a trial sets it. The verdict's limits hold for this order:
+    That costs accuracy under weight decay, so only a trial sets it. The order shifts the verdict's values:
     see journal/bugs/trial-abandons-the-reference.md.
     """
 
@@ -202,7 +202,7 @@ class IntegratedUpdate:
         root, covariance = preconditioner.sqrt(), state.covariance
         deviation = (gradient - state.gradient_mean) * math.sqrt(step_count)
         min_weight = max(window.min_weight, 1 / (covariance.rows.window_count + 1))
-        if window.settings.updates_basis_first:
+        if is_basis_first := window.settings.updates_basis_first and "betas" in group:
             covariance.update_basis(root * noise, step_count)
         covariance.update_variances(root * noise, root * deviation, min_weight)
 
@@ -240,7 +240,7 @@ class IntegratedUpdate:
             score = covariance.rotate_from_basis(whitening * rotated)
             previous_score = covariance.rotate_from_basis(whitening * (rotated - difference))
             report = BlockReport(score, previous_score, min(1.0, movement))
-        if not window.settings.updates_basis_first:
+        if not is_basis_first:
             covariance.update_basis(root * noise, step_count)
         return report
 
