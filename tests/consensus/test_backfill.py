@@ -123,6 +123,22 @@ def test_replicas_do_not_change_while_the_quorum_lacks_the_old_log():
     cluster.wait_until(lambda: cluster.replicas.voter_ids == (0, 3, 4))
 
 
+def test_restored_disk_with_skipped_entries_fetches_them_unless_a_quorum_holds_them():
+    cluster = build_cluster()
+    commit_history(cluster)
+    hold_backfill(cluster)
+    wipe_and_recover(cluster, 1)
+    snapshot = cluster.nodes[1].file_system.take_snapshot()
+    finish_backfill(cluster)
+    hold_backfill(cluster)
+    wipe_and_recover(cluster, 2)
+    cluster.nodes[1].replace_disk(snapshot)
+    cluster.nodes[1].start()
+    cluster.run_for(20)
+    assert cluster.get_status(1).role == "recovering"
+    finish_backfill(cluster)
+
+
 def wipe_replicas_in_turn():
     """Each one recovers before the next loses its disk, but none completes a backfill."""
     cluster = build_cluster()

@@ -152,4 +152,4 @@ def assume_other_holders(monkeypatch):
 
 
 def recover_without_blobs(monkeypatch):
-    monkeypatch.setattr(Recovery, "is_waiting_for_blobs", lambda self: False)
+    monkeypatch.setattr(Recovery, "is_waiting_for_copies", lambda self: False)

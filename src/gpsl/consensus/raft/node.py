@@ -495,7 +495,7 @@ class Raft:
 
     def _advance_recovery(self, recovery: Recovery) -> None:
         is_complete = (
-            recovery.is_log_recovered() and not recovery.is_waiting_for_blobs() and not self.has_diverged
+            recovery.is_log_recovered() and not recovery.is_waiting_for_copies() and not self.has_diverged
         )
         is_fenced = self._network.is_durable(self.replica_id) and recovery.is_incarnation_replicated()
         if is_complete and is_fenced and self._is_vote_durable():

@@ -99,8 +99,9 @@ class Recovery:
         has_stable_entry = log.durable_index >= stable_position[1] and log.has_position(stable_position)
         return has_stable_entry and log.get_position(log.durable_index) >= position
 
-    def is_waiting_for_blobs(self) -> bool:
-        return bool(self._log.blobs.missing) and not (self.has_other_holders and self._has_rejoin_entry())
+    def is_waiting_for_copies(self) -> bool:
+        """A skip from before the start proves nothing: the disk may be an old copy of a later holder's."""
+        return not self._log.is_complete and not (self.has_other_holders and self._has_rejoin_entry())
 
     def is_incarnation_replicated(self) -> bool:
         """A quorum suffices, so that one peer's full disk does not block the recovery."""
