@@ -7,7 +7,7 @@ from random import Random
 import pytest
 
 from gpsl.consensus.interface import Propose
-from gpsl.consensus.messages import BlobChunk
+from gpsl.consensus.messages import BlobChunk, VoteReply, VoteRequest
 from gpsl.errors import GpslError
 from gpsl.storage.blobs import BLOB_DIRECTORY, list_blobs, load_blob
 from tests.simulations.consensus.applications import build_blobs
@@ -40,7 +40,9 @@ class MeteredScenario(Scenario):
         self.drop_messages(self._meter_message)
         can_send_data = self.network.can_send_data
         self.network.can_send_data = lambda *link: (
-            can_send_data(*link) and self._idle_times[link] <= self.scheduler.now + 0.02
+            can_send_data(*link)
+            and self.nodes[link[1]].process
+            and self._idle_times[link] <= self.scheduler.now + 0.02
         )
 
     def _meter_message(self, sender_id, receiver_id, message):
@@ -262,3 +264,43 @@ def test_content_that_does_not_match_its_digest_is_never_committed(replica_count
     cluster.wait_until(lambda: cluster.get_leader() and cluster.get_leader().process.status.term > term, 100)
     cluster.commit(b"intact", build_state(1))
     cluster.wait_for_payloads([b"intact"])
+
+
+def test_a_restarted_replica_does_not_delay_the_commit_of_a_state():
+    cluster = MeteredScenario(3)
+    cluster.nodes[2].kill()
+    digests = cluster.commit(b"first", build_state(0, 40))
+    cluster.run_for(2)
+    cluster.rates = dict.fromkeys(range(3), 4000)
+    cluster.scheduler.schedule(2, cluster.nodes[2].start)
+    cluster.sent_bytes.clear()
+    cluster.commit(b"second", build_state(1, 40), digests)
+    assert cluster.sent_bytes[0] == 40 * BLOB_BYTES
+    cluster.wait_until(lambda: cluster.get_status(2).role == "follower", 1)
+    cluster.wait_for_payloads([b"first", b"second"])
+
+
+def test_a_restarted_replica_gets_the_state_that_a_hung_follower_cannot_commit():
+    cluster = MeteredScenario(3, replace(LIMITS, unwritten_bytes=3 * BLOB_BYTES))
+    cluster.nodes[2].kill()
+    cluster.run_for(2)
+    cluster.rates[0], cluster.nodes[1].draw_disk_delay = 4000, lambda: 1000
+    cluster.scheduler.schedule(0.5, cluster.nodes[2].start)
+    cluster.commit(b"entry", build_state(0, 20))
+
+
+@pytest.mark.parametrize("delays_chunks", [False, True])
+def test_heartbeats_that_a_state_delays_cause_no_election(delays_chunks):
+    cluster = MeteredScenario(3)
+    if delays_chunks:
+        cluster.nodes[2].kill()
+    cluster.rates[0] = 4000
+    cluster.propose(0, b"entry", build_state(0, 40))
+    cluster.run_for(2)
+    cluster.should_drop = lambda _, __, message: (
+        delays_chunks or not isinstance(message, BlobChunk | VoteRequest | VoteReply)
+    )
+    cluster.run_for(3)
+    cluster.should_drop = lambda *_: False
+    cluster.wait_until(lambda: cluster.get_payloads(0))
+    assert len(cluster.checker.leader_names) == 1

@@ -142,7 +142,7 @@ class Replica:
             self._update_health()
         self.raft.tick()
         self.log.blobs.write_packs()  # No log write follows a requested blob.
-        self._receiver.request_missing_blobs(self.raft.leader_id)
+        self._receiver.request_missing_blobs(self.raft.term_leader_id)
         if self._maintenance_timer.poll_expiry():
             self._run_maintenance()
         if self._scrub_timer.poll_expiry():
@@ -188,6 +188,8 @@ class Replica:
         if not self._content_check.admit_message(peer_id, message, recovery_nonce):
             return
         if isinstance(message, BlobChunk):
+            if message.total_bytes >= self.log.limits.relayed_sizes.start:
+                self.raft.handle_chunk(peer_id)
             if self._disk.is_writable():
                 self._receiver.handle_chunk(peer_id, message)
             else:

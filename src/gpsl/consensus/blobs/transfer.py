@@ -216,7 +216,7 @@ class BlobReceiver:
             blob.is_stalled = True
 
     def request_missing_blobs(self, leader_id: int | None) -> None:
-        """The leader is asked first: it has every blob, and the newer ones that it sends share that link."""
+        """A follower is asked first, since every commit needs the leader's link."""
         blobs, now = self._log.blobs, self._clock.now
         if not blobs.missing or not self._sources:
             self._request_deadlines.clear()
@@ -226,8 +226,8 @@ class BlobReceiver:
         has_new_leader, self._leader_id = leader_id not in (None, self._leader_id), leader_id
         if has_new_leader or now >= self._source_deadline:
             self._sources.rotate(-1)
-            if has_new_leader and leader_id is not None and leader_id in self._sources:
-                self._sources.rotate(-self._sources.index(leader_id))
+            if has_new_leader and self._sources[0] == leader_id:
+                self._sources.rotate(-1)
             self._source_deadline = now + BLOB_REQUEST_TIMEOUT
             self._request_deadlines.clear()
         deadlines = {}

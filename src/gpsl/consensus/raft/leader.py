@@ -17,6 +17,9 @@ from gpsl.errors import GpslError
 from gpsl.storage.files import Buffer
 
 CHECK_QUORUM_TIMEOUT = 1.5
+STREAMING_TIMEOUT = 6.0
+"""Replaces `CHECK_QUORUM_TIMEOUT` for this long after a state was being sent. That can saturate a link, on
+which a heartbeat then waits for TCP's retransmissions."""
 TRANSFER_TIMEOUT = 2.5
 ONLY_SUCCESSOR_TIMEOUT = 16.0
 """Added to `TRANSFER_TIMEOUT` if no other replica can work. Each other winner would append another entry."""
@@ -73,6 +76,7 @@ class Leader:
         self._blobs: dict[bytes, ProposedBlob] = {}
         self._unassigned_blobs: deque[bytes] = deque()
         """The relayed blobs that no follower has been sent yet."""
+        self._streaming_deadline = 0.0
         self.followers: dict[int, Progress] = {}
         self.update_followers()
         self.transfer: Transfer | None = None
@@ -148,6 +152,7 @@ class Leader:
         progress = self.followers[peer_id]
         if progress.rejoin is None or progress.rejoin[0] != nonce:
             progress.match_index = progress.counted_index = 0
+            progress.is_recovering = True
             progress.restart_stream(self._log.last_index)
             progress.rejoin = nonce, self.append_entry(b"")
 
@@ -170,7 +175,11 @@ class Leader:
 
     def find_reason_to_resign(self, application_problem: str) -> str | None:
         """Call this on every tick."""
-        if not self._log.replicas.is_quorum([self._replica_id, *self._list_responsive_followers()]):
+        min_time = self._clock.now - self._get_silence_timeout()
+        peer_ids = [
+            peer for peer, progress in self.followers.items() if progress.voter_contact_time >= min_time
+        ]
+        if not self._log.replicas.is_quorum([self._replica_id, *peer_ids]):
             return "no majority has replied within the check-quorum timeout"
         is_slow = self._disk_monitor.poll_slowness()
         problem = "its disk is much slower than the followers' disks" if is_slow else application_problem
@@ -204,14 +213,16 @@ class Leader:
             read_id, _ = self._reads.popleft()
         return read_id
 
-    def release_contents(self) -> None:
+    def watch_transfers(self) -> None:
         """Call this on every tick. A follower that is silent or cannot write keeps no blob in memory."""
-        log, receivers = self._log, self._get_receivers()
+        log, receivers = self._log, self._get_receivers(self._get_silence_timeout())
         min_index = min((progress.pushed_index for progress in receivers.values()), default=log.last_index)
         for digest in list(self._blobs):
             if log.blobs.first_indices.get(digest, 0) <= min_index and not log.blobs.is_early(digest):
                 del self._blobs[digest]
         for peer_id, progress in self.followers.items():
+            if progress.poll_streaming() and not progress.is_recovering:
+                self._streaming_deadline = self._clock.now + STREAMING_TIMEOUT
             if progress.outbox.unsent_bytes and peer_id not in receivers:
                 progress.restart_stream(log.last_index)
 
@@ -230,11 +241,21 @@ class Leader:
         for peer_id, progress in self.followers.items():
             if progress.is_far_behind() and self._has_other_holders(peer_id, log.stable_index):
                 progress.send_summary()
-            progress.send_entries(self._unassigned_blobs)
+            if progress.is_recovering and self._is_streaming():  # The link is left to those that count.
+                progress.pushed_index = max(progress.pushed_index, log.commit_index)
+                progress.send_entries(log.commit_index, ())
+            else:
+                progress.send_entries(log.last_index, self._unassigned_blobs)
+
+    def _is_streaming(self) -> bool:
+        return self._clock.now < self._streaming_deadline
+
+    def _get_silence_timeout(self) -> float:
+        return STREAMING_TIMEOUT if self._is_streaming() else CHECK_QUORUM_TIMEOUT
 
     def _assign_blobs(self) -> None:
         """Send each relayed blob to the next idle follower, so that a slow one relays few."""
-        receivers = self._get_receivers()
+        receivers = self._get_receivers(self._get_silence_timeout())
         while self._unassigned_blobs:
             blob = self._blobs.get(digest := self._unassigned_blobs[0])
             if blob and (peer_ids := sorted(blob.recipient_ids & receivers.keys())):
@@ -278,9 +299,9 @@ class Leader:
                 heartbeat.has_other_holders = self._has_other_holders(peer_id, rejoin[1][1])
             self._network.send_control(peer_id, heartbeat)
 
-    def _get_receivers(self) -> dict[int, Progress]:
+    def _get_receivers(self, timeout: float = CHECK_QUORUM_TIMEOUT) -> dict[int, Progress]:
         """Return the followers, recovering or not, that reply and can write."""
-        min_time = self._clock.now - CHECK_QUORUM_TIMEOUT
+        min_time = self._clock.now - timeout
         return {i: p for i, p in self.followers.items() if p.contact_time >= min_time and p.is_disk_writable}
 
     def _list_responsive_followers(self) -> list[int]:

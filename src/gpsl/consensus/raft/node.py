@@ -85,7 +85,7 @@ class Raft:
         self.recovery: Recovery | None = None
         self.leader: Leader | None = None
         self.leader_id: int | None = None
-        self._term_leader_id: int | None = None
+        self.term_leader_id: int | None = None
         self._conflict_time: float | None = None
         """The time since which this term's leader lacks an entry that is committed here."""
         self.is_application_ready = False
@@ -141,7 +141,7 @@ class Raft:
             else:
                 self.leader.advance_change(self.released_version)
                 self.leader.send_heartbeats()
-                self.leader.release_contents()
+                self.leader.watch_transfers()
             return
         if self._clock.now > self._leader_contact_time + 1:
             self.leader_id = None
@@ -170,10 +170,10 @@ class Raft:
                 self.leader.handle_rejection(peer_id, message)
             case Heartbeat() | Append() if message.term < self.term:
                 self._network.send_control(peer_id, AppendRejection(self.term, 0, 0))
-            case Heartbeat() | Append() if self._term_leader_id not in (None, peer_id):
+            case Heartbeat() | Append() if self.term_leader_id not in (None, peer_id):
                 logger.error(
                     "replicas %s and %d lead term %d of two histories",
-                    self._term_leader_id,
+                    self.term_leader_id,
                     peer_id,
                     self.term,
                 )
@@ -203,6 +203,11 @@ class Raft:
         if peer_id == self.leader_id:
             self._campaign_deadline = self._clock.now + self._get_campaign_delay(peer_id, successor_id)
             self.leader_id = None
+
+    def handle_chunk(self, peer_id: int) -> None:
+        """A state that arrives from the leader may delay its heartbeats, and shows that it works."""
+        if peer_id == self.leader_id:
+            self._follow_leader(peer_id)
 
     def discard_unwritten_entries(self) -> None:
         """This replica has acknowledged none of them."""
@@ -238,7 +243,7 @@ class Raft:
         self._votes = set()
         self._pre_votes = set()
         self._match_index = self._stream_id = self._read_id = 0
-        self._term_leader_id = self._conflict_time = self._successor_id = None
+        self.term_leader_id = self._conflict_time = self._successor_id = None
 
     def _is_vote_durable(self) -> bool:
         return self._durable_vote == Vote(self.term, self._voted_id)
@@ -358,7 +363,7 @@ class Raft:
         else:
             logger.info("replica %d leads term %d", self.replica_id, self.term)
             self._votes, self._pre_votes = set(), set()
-            self.leader_id = self._term_leader_id = self.replica_id
+            self.leader_id = self.term_leader_id = self.replica_id
             self._vote_backoff = 0.0
             self.leader = Leader(
                 self.replica_id,
@@ -390,7 +395,7 @@ class Raft:
     # Following
 
     def _follow_leader(self, leader_id: int) -> None:
-        self.leader_id = self._term_leader_id = leader_id
+        self.leader_id = self.term_leader_id = leader_id
         self._vote_backoff = 0.0
         self._votes, self._pre_votes = set(), set()
         self._leader_contact_time = self._clock.now
@@ -411,9 +416,9 @@ class Raft:
         self._last_reply = None
 
     def _handle_append(self, leader_id: int, append: Append) -> None:
-        # Only heartbeats postpone a campaign: data can arrive long after its leader has resigned or died.
+        # An entry postpones no campaign: it can arrive long after its leader has resigned or died.
         log, previous_index = self._log, append.previous_position[1]
-        self._term_leader_id = leader_id
+        self.term_leader_id = leader_id
         if not self._disk.is_writable():
             return
         if log.conflicts_with_commit(append.previous_position, append.entries):

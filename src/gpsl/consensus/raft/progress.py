@@ -65,7 +65,8 @@ class Progress:
         self.election_priority = 0
         self.read_id = 0
         self.is_disk_writable = True
-        self._is_log_complete = False
+        self._is_log_complete = self.is_recovering = False
+        self._unsent_bytes = 0
         self.restart_stream(log.last_index)
 
     def restart_stream(self, previous_index: int, lacking_blobs: Sequence[bytes] = ()) -> None:
@@ -83,7 +84,7 @@ class Progress:
     def handle_reply(self, reply: AppendReply) -> None:
         self.is_disk_writable = reply.is_disk_writable
         self.is_ready = reply.is_application_ready and reply.is_disk_writable and reply.recovery_nonce is None
-        self.election_priority = reply.election_priority
+        self.election_priority, self.is_recovering = reply.election_priority, reply.recovery_nonce is not None
         if reply.stream_id != self.stream_id:
             return
         self._is_probing, self._is_log_complete = False, reply.is_log_complete
@@ -103,8 +104,14 @@ class Progress:
             self._queue_append([])
 
     def is_current(self) -> bool:
-        """Return whether the follower has been sent every committed entry, and lacks no older blob."""
-        return self._is_log_complete and not self._is_probing and self._sent_index >= self._log.commit_index
+        """Return whether the follower counts, has been sent every committed entry, and lacks no blob."""
+        is_behind = self._is_probing or self._sent_index < self._log.commit_index
+        return self._is_log_complete and not (is_behind or self.is_recovering)
+
+    def poll_streaming(self) -> bool:
+        """Return whether the follower has a backlog, which has changed since the last call."""
+        previous_bytes, self._unsent_bytes = self._unsent_bytes, self.outbox.unsent_bytes
+        return self.has_backlog() and self._unsent_bytes != previous_bytes
 
     def has_backlog(self) -> bool:
         return self.outbox.unsent_bytes >= self._max_backlog_bytes
@@ -121,15 +128,15 @@ class Progress:
         self._queue_append([]).summary = summary
         self._sent_index, self.pushed_index = summary.index, max(self.pushed_index, summary.index)
 
-    def send_entries(self, unassigned_blobs: Collection[bytes]) -> None:
+    def send_entries(self, last_index: int, unassigned_blobs: Collection[bytes]) -> None:
         """An entry waits while it has relayed blobs that no follower has been sent yet."""
         log = self._log
         if self._is_probing or not self.is_disk_writable:
             return
-        while self._sent_index < log.last_index and self._in_flight_bytes < log.limits.in_flight_bytes:
+        while self._sent_index < last_index and self._in_flight_bytes < log.limits.in_flight_bytes:
             if self._in_flight and self.has_backlog():
                 return
-            if (entries := log.poll_batch(self._sent_index + 1, log.last_index)) is None:
+            if (entries := log.poll_batch(self._sent_index + 1, last_index)) is None:
                 return
             if unassigned_blobs and not (entries := self._take_assigned_entries(entries, unassigned_blobs)):
                 return
