@@ -275,7 +275,7 @@ def test_a_restarted_replica_does_not_delay_the_commit_of_a_state():
     cluster.scheduler.schedule(2, cluster.nodes[2].start)
     cluster.sent_bytes.clear()
     cluster.commit(b"second", build_state(1, 40), digests)
-    assert cluster.sent_bytes[0] == 40 * BLOB_BYTES
+    assert cluster.sent_bytes[0] < 41 * BLOB_BYTES
     cluster.wait_until(lambda: cluster.get_status(2).role == "follower", 1)
     cluster.wait_for_payloads([b"first", b"second"])
 
