@@ -10,6 +10,7 @@ from collections.abc import Mapping
 from pathlib import Path
 
 CODE_MISMATCH = "its Task code differs from the run's"
+CLIENT_STATE = "the client model keeps state"
 SERVER_VALUE_CHANGE = "which the Task had before that call"
 MAX_NAMED_FILES = 10
 UNCOMPARED_DIGEST = b"written"

@@ -40,6 +40,21 @@ class CachingLayer(torch.nn.Module):
             self.table = torch.arange(inputs.shape[1]) / 100
         return inputs + self.table
 
+class PrivateScratchLayer(torch.nn.Module):
+    def forward(self, inputs):
+        self._metadata = inputs.device, len(inputs)
+        self._values = self._snapshot = {"noise": torch.rand(())}
+        return inputs
+
+class Transform:
+    def __call__(self, inputs):
+        self.is_applied = True
+        return inputs
+
+class Scaler:
+    def fit(self):
+        self.mean = 1.0
+
 class CountingLayer(torch.nn.Module):
     count = 0
 
@@ -139,8 +154,17 @@ class OtherHalfOptimizerTask(UnsplitTask):
 class LibraryLayerTask(UnsplitTask):
     def build_model(self):
         model = super().build_model()
-        model[1] = getattr(importlib.import_module("installed_layers"), self.config["layer"])()
+        model[self.config.get("index", 1)] = getattr(
+            importlib.import_module("installed_layers"), self.config["layer"]
+        )()
         return model
+
+
+class LibraryHelperTask(ConfigurableTask):
+    def __init__(self):
+        super().__init__()
+        library = importlib.import_module("installed_layers")
+        self.transform, self.scaler = library.Transform(), library.Scaler()
 
 
 @pytest.fixture
@@ -211,3 +235,20 @@ def test_client_side_layer_of_a_library_may_keep_values_that_no_earlier_pass_aff
 def test_client_side_layer_of_a_library_with_state_is_refused(layer, name):
     with pytest.raises(TaskError, match=f"a pass changes .*{name}"):
         start_run(LibraryLayerTask, layer=layer)
+
+
+@pytest.mark.usefixtures("installed_layers")
+def test_server_side_layer_of_a_library_may_keep_private_scratch_objects():
+    assert_equal_to_plain_loop(LibraryLayerTask, layer="PrivateScratchLayer", index=2)
+
+
+@pytest.mark.usefixtures("installed_layers")
+def test_dataset_method_may_call_a_transform_of_a_library_but_not_fit_its_estimator():
+    engine = start_run(LibraryHelperTask).engine
+    with engine.server_values.forbid_changes("load_dataset"):
+        engine.task.transform(0)
+    with (
+        pytest.raises(TaskError, match=r"self\.scaler\.mean"),
+        engine.server_values.forbid_changes("load_dataset"),
+    ):
+        engine.task.scaler.fit()

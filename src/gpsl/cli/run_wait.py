@@ -26,7 +26,7 @@ from gpsl.cli.status import (
     format_validation_skips,
 )
 from gpsl.errors import GpslError
-from gpsl.source_code import CODE_MISMATCH, SERVER_VALUE_CHANGE
+from gpsl.source_code import CLIENT_STATE, CODE_MISMATCH, SERVER_VALUE_CHANGE
 
 if TYPE_CHECKING:
     from gpsl.deployment.operator import Operator
@@ -103,7 +103,7 @@ def _describe_blocking_refusal(step_count: int, leader: "LeaderStatus") -> str:
     """Name a client that blocks the run, and that only other Task code can correct."""
     for awaited in leader.awaited if leader.blocked_reason or not step_count else ():
         problem = leader.client_problems.get(awaited.client, "")
-        if problem.startswith(CODE_MISMATCH) or SERVER_VALUE_CHANGE in problem:
+        if problem.startswith(CODE_MISMATCH) or SERVER_VALUE_CHANGE in problem or CLIENT_STATE in problem:
             return f"client {awaited.client} blocks the run until its Task is corrected: {problem}"
     return ""
 

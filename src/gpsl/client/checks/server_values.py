@@ -2,7 +2,7 @@
 
 A replica has its own instance of the Task and calls no dataset method, so it would train without the change.
 A dataset method may add attributes to the Task, store a dataset anywhere, and change what it has added, a
-dataset, a `functools.cache` or a transient attribute.
+dataset, a `functools.cache`, a library's transform or a transient attribute.
 """
 
 import contextlib
@@ -91,5 +91,13 @@ class ServerValueGuard:
             return True
         if type(change.holder.owner) is CACHE_TYPE:
             return True
+        attributes = self._objects.list_attributes(change)
+        if attributes and all(self._is_transform_value(holder.instance, name) for holder, name in attributes):
+            return True
         value = change.before if change.after is MISSING or change.after is None else change.after
         return any(isinstance(leaf, Dataset) for leaf in tree_leaves(value))
+
+    def _is_transform_value(self, instance: object, name: str) -> bool:
+        """A transform of MONAI or Kornia keeps its last random draw. A module may also be a loss."""
+        is_scratch = name.startswith("_") or not isinstance(instance, torch.nn.Module)
+        return callable(instance) and is_scratch and self._objects.is_library_object(instance)

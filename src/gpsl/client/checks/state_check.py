@@ -19,7 +19,6 @@ from torch.utils._pytree import tree_leaves
 
 from gpsl.client.checks.partition_check import has_other_outputs
 from gpsl.client.checks.probe_model import ProbeModel
-from gpsl.model.object_kinds import is_searched_module, is_user_module
 from gpsl.model.splitting.model_part import list_model_parts
 from gpsl.model.splitting.placeholders import METADATA_NAMES, get_function_name
 from gpsl.model.state.digests import compute_digest
@@ -33,6 +32,7 @@ from gpsl.model.state.watched_objects import (
     list_model_tensors,
 )
 from gpsl.model.task import Task
+from gpsl.source_code import CLIENT_STATE
 
 _RunPass = Callable[[int], torch.Tensor]
 """Runs the pass with the given index, which selects its weights, its inputs and its random state."""
@@ -115,14 +115,14 @@ def _check_passes(probe: ProbeModel, run_pass: _RunPass) -> None:
 
 def _list_library_changes(probe: ProbeModel) -> list[Change]:
     """Raise `StateRuleError` for any other change."""
-    objects, task_class = probe.built_objects, type(probe.model.task)
+    objects = probe.built_objects
     changes, refused_changes = list[Change](), list[Change]()
     task_names = objects.transient_names & vars(probe.model.task).keys()
     for change in objects.list_changes():
         _refuse_stored_loss(change, task_names)
         if objects.is_exempt(change) or is_equal_replacement(change):
             continue
-        is_allowed = _is_library_value(change, objects, task_class) or _is_around_cut(change, probe)
+        is_allowed = _is_library_value(change, objects) or _is_around_cut(change, probe)
         (changes if is_allowed else refused_changes).append(change)
     if refused_changes:
         raise _build_state_error(refused_changes)
@@ -138,16 +138,13 @@ def _is_around_cut(change: Change, probe: ProbeModel) -> bool:
     return bool(owner_ids) and owner_ids <= ancestor_ids
 
 
-def _is_library_value(change: Change, objects: WatchedObjects, task_class: type) -> bool:
-    """Of PyTorch's own layers, only the training mode counts: any other value of theirs is the Task's."""
-    classes = [type(holder.instance) for holder, _ in objects.list_attributes(change)]
-    if not classes or isinstance(change.holder, DigestHolder):
+def _is_library_value(change: Change, objects: WatchedObjects) -> bool:
+    """Of any other layer, only the training mode counts, which `forward` may set."""
+    layers = [holder.instance for holder, _ in objects.list_attributes(change)]
+    if not layers or isinstance(change.holder, DigestHolder):
         return False
-    return all(issubclass(kind, torch.nn.Module) for kind in classes) and (
-        change.key == "training"
-        or all(
-            is_searched_module(x.__module__) and not is_user_module(x.__module__, task_class) for x in classes
-        )
+    return all(isinstance(layer, torch.nn.Module) for layer in layers) and (
+        change.key == "training" or all(map(objects.is_library_object, layers))
     )
 
 
@@ -165,7 +162,7 @@ def _refuse_stored_loss(change: Change, task_names: Set[str]) -> None:
 def _build_state_error(changes: list[Change]) -> StateRuleError:
     names = sorted({change.path.rpartition(".")[2].partition("[")[0] for change in changes})
     return StateRuleError(
-        f"the client model keeps state: a pass changes {format_paths(changes)}, but each client takes other "
+        f"{CLIENT_STATE}: a pass changes {format_paths(changes)}, but each client takes other "
         f"passes; move that layer to the server model, or add {', '.join(map(repr, names[:8]))} to "
         "Task.transient_attributes if no later pass needs the value"
     )

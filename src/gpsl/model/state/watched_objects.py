@@ -181,6 +181,11 @@ class WatchedObjects(MutableState):
             return False
         return not is_user_module(kind.__module__, type(self._task)) and is_process_local(value, self._task)
 
+    def is_library_object(self, instance: object) -> bool:
+        """Return whether the class of `instance` is from an installed package other than PyTorch."""
+        module_name = type(instance).__module__
+        return is_searched_module(module_name) and not is_user_module(module_name, type(self._task))
+
     def list_attributes(self, change: Change) -> list[Attribute]:
         """Return the attributes of objects whose value is, or has as an item, what `change` has changed."""
         if isinstance(holder := change.holder, MappingHolder) and holder.instance is not None:

@@ -215,11 +215,10 @@ class TaskState:
         The values of `keys` are saved even if they are the built ones.
         """
         values = self.list_values(is_complete) | {key: self._read_value(key) for key in keys}
-        # `SequentialLR` shares `_last_lr` with its inner scheduler, and assigns it again in each step.
         undeclared = {
             join_path(*key): x
             for key, x in values.items()
-            if not (self._is_declared(join_path(*key)) or key[1] == "_last_lr")
+            if not (self._is_declared(join_path(*key)) or self._is_scratch(key))
         }
         check_shared_memory(undeclared, self._paths_by_id, self._list_model_tensors)
         return {
@@ -344,7 +343,11 @@ class TaskState:
             map(self._can_save, values.values())
         ):
             values = {(self._paths_by_id[id(part)], ""): part}  # Its container also has other objects.
-        return {key: value for key, value in values.items() if self._can_save(value, change)}
+        return {
+            key: x
+            for key, x in values.items()
+            if self._can_save(x, None if self._is_scratch(key) else change)
+        }
 
     def _can_save(self, value: object, change: Change | None = None) -> bool:
         """Refuse `change` if `value` is not plain."""
@@ -355,6 +358,16 @@ class TaskState:
                 self._refuse_change(change, f"which has {error}")
             return False
         return True
+
+    def _is_scratch(self, key: ValueKey) -> bool:
+        """Return whether `key` is a private attribute of a library's layer, or a scheduler's last rates.
+
+        Such a value may share memory, and is omitted if it is not plain. The replayed step of `TaskCheck`
+        shows that a new instance does not need it.
+        """
+        layer = holder.instance if (holder := self._find_holder(*key)) else None
+        is_library_layer = isinstance(layer, torch.nn.Module) and self._objects.is_library_object(layer)
+        return key[1] == "_last_lr" or (is_library_layer and key[1].startswith("_"))
 
     def _is_declared(self, path: str) -> bool:
         for prefix, names in self._declared_names.items():
