@@ -190,6 +190,27 @@ def test_unfrozen_parameter_and_evaluation_mode_reach_the_shards(pool):
     torch.testing.assert_close(*results, rtol=1e-9, atol=1e-10)
 
 
+@pytest.mark.parametrize("is_server_frozen", [False, True])
+def test_steps_without_an_input_gradient_equal_those_of_one_process(pool, is_server_frozen):
+    """With a frozen server half too, no backward pass follows a shard's forward pass."""
+    states = []
+    for step_pool in (pool, None):
+        model = build_model(SETTINGS)
+        if is_server_frozen:
+            model.server.model.requires_grad_(False)
+            model.server.parameters = []
+        executor, pool.is_model_checked = build_executor(model, step_pool), False
+        for step, (rows, labels) in enumerate(build_batches(), 1):
+            executor.begin_step(step, rows, labels)
+            random.seed(step)
+            torch.manual_seed(step)
+            assert executor.run_pass(rows, labels, needs_input_gradient=False).input_gradient is None
+            executor.update_weights(needs_input_gradient=False)
+        states.append(model.server.model.state_dict())
+    assert states[0]["norm.num_batches_tracked"] == 3
+    torch.testing.assert_close(*states, rtol=1e-9, atol=1e-10)
+
+
 @pytest.mark.parametrize("variant", RANDOM_LAYERS)
 def test_random_layer_is_accepted_and_repeats_in_new_processes(pool, variant):
     expected = train_variant(variant, pool)
