@@ -12,12 +12,14 @@ from benchmarks.replication.links import start_uplink
 from gpsl.transport.tls import Credentials, build_client_context, build_server_context
 
 THREAD_COUNT = 4
+CONNECTION_COUNT = 4
+"""For each follower, as in `gpsl.consensus.striping`."""
 CONTENT = os.urandom(2**24)
 
 
 def measure_limits(configs, state_bytes, link_settings):
-    """The state leaves the leader once, over a stream to each follower. A majority writes it, to one disk."""
-    stream_count = len(configs) - 1
+    """The state leaves the leader once, over all its streams. A majority writes it, here to one disk."""
+    stream_count = (len(configs) - 1) * CONNECTION_COUNT
     stream_parts = max(state_bytes // len(CONTENT) // stream_count, 1)
     part_count = stream_count * stream_parts
     scale = state_bytes / (part_count * len(CONTENT))

@@ -1,7 +1,8 @@
 """Mutual TLS connections between replicas.
 
-Each replica dials every peer twice, for the control and the data channel, and sends only on the connections
-that it dialed. The accepting side answers with keepalives, so either side detects a silent connection.
+Each replica dials every peer for the control channel and for the data channel (see `striping`), and sends
+only on the connections that it dialed. The accepting side answers with keepalives, so either side detects a
+silent connection.
 
 A removed replica is refused. A replica of a set that this one does not know yet is dialed back at the address
 in its keepalives, since it may be the only source of that set.
@@ -18,13 +19,14 @@ import msgspec
 
 from gpsl.consensus.environment import Clock
 from gpsl.consensus.interface import MAX_PAYLOAD_BYTES
-from gpsl.consensus.messages import BlobChunk, PeerMessage
+from gpsl.consensus.messages import PeerMessage
 from gpsl.consensus.replica_set import ReplicaAddress, ReplicaSet
+from gpsl.consensus.striping import CONNECTION_COUNT, Stripe, StripeReceiver, StripeSender
 from gpsl.errors import GpslError
 from gpsl.release import FIRST_RELEASE, RELEASE, describe_mismatch
 from gpsl.transport.connection import Connection
 from gpsl.transport.dialing import Connector
-from gpsl.transport.framing import FrameError, Message, encode_frames
+from gpsl.transport.framing import FrameError, Message
 from gpsl.transport.listening import ConnectionAcceptor, open_listeners
 from gpsl.transport.silence import SilenceTimer
 from gpsl.transport.tls import Credentials, build_client_context, build_server_context, get_peer_identity
@@ -55,7 +57,7 @@ class Keepalive(Message):
     address: ReplicaAddress | None = None
 
 
-_decoder: msgspec.msgpack.Decoder[Any] = msgspec.msgpack.Decoder(PeerMessage | Keepalive)
+_decoder: msgspec.msgpack.Decoder[Any] = msgspec.msgpack.Decoder(PeerMessage | Stripe | Keepalive)
 
 
 class PeerNetwork:
@@ -87,12 +89,11 @@ class PeerNetwork:
         self._clock = Clock()
         self._keepalive_time = 0.0
         self._control: dict[int, Connection] = {}
-        self._data: dict[int, Connection] = {}
+        self._data: dict[int, StripeSender] = {}
+        self._receiver = StripeReceiver()
         self._silences: dict[Connection, SilenceTimer] = {}
         """For each open connection, like `_peer_ids`."""
         self._peer_ids: dict[Connection, int] = {}
-        self._blob_sources: set[Connection] = set()
-        self._is_receiving_blobs = True
         self._iteration_bytes: Counter[int] = Counter()
         self._recent_refusals: deque[str] = deque(maxlen=MAX_RECENT_REFUSALS)
         self._servers: list[ConnectionAcceptor] = []
@@ -124,18 +125,13 @@ class PeerNetwork:
             return
         self._keepalive_time = now + KEEPALIVE_INTERVAL
         for connection, silence in list(self._silences.items()):
-            is_paused = not self._is_receiving_blobs and connection in self._blob_sources
-            elapsed_time = 0 if is_paused else KEEPALIVE_INTERVAL
+            elapsed_time = 0 if self._receiver.is_paused(connection) else KEEPALIVE_INTERVAL
             if silence.update_counter(connection.received_bytes, elapsed_time) >= SILENCE_TIMEOUT:
                 connection.abort()
             connection.send(self._keepalive)
 
     def set_blob_reception(self, is_enabled: bool) -> None:
-        """Stop or resume reading the connections that have carried blobs. TCP then stops their senders."""
-        if is_enabled != self._is_receiving_blobs:
-            self._is_receiving_blobs = is_enabled
-            for connection in self._blob_sources:
-                connection.set_reading(is_enabled)
+        self._receiver.set_enabled(is_enabled)
 
     def send_control(self, peer_id: int, message: PeerMessage) -> None:
         connection = self._control.get(peer_id)
@@ -143,10 +139,10 @@ class PeerNetwork:
             connection.send(message)
 
     def can_send_data(self, peer_id: int) -> bool:
-        connection = self._data.get(peer_id)
+        sender = self._data.get(peer_id)
         return (
-            connection is not None
-            and connection.can_send()
+            sender is not None
+            and sender.can_send()
             and self._iteration_bytes[peer_id] < DATA_BYTES_PER_ITERATION
         )
 
@@ -154,9 +150,7 @@ class PeerNetwork:
         # The budget returns control to the event loop, and so to heartbeats, during a long transfer.
         if not self._iteration_bytes:
             self._loop.call_soon(self._renew_budget)
-        frame = encode_frames(message)
-        self._iteration_bytes[peer_id] += len(frame)
-        self._data[peer_id].send_frames(frame)
+        self._iteration_bytes[peer_id] += self._data[peer_id].send_message(message)
 
     def _renew_budget(self) -> None:
         was_exhausted = max(self._iteration_bytes.values()) >= DATA_BYTES_PER_ITERATION
@@ -168,9 +162,10 @@ class PeerNetwork:
         if peer_id in self._addresses:  # The entry that assigned its id did not commit.
             self._disconnect_peer(peer_id)
         self._addresses[peer_id] = address
+        self._data[peer_id] = sender = StripeSender()
         self._dialers[peer_id] = [
             self._loop.create_task(self._dial_peer(peer_id, channel))
-            for channel in (self._control, self._data)
+            for channel in (None, *[sender] * CONNECTION_COUNT)
         ]
 
     def _disconnect_peer(self, peer_id: int) -> None:
@@ -182,7 +177,8 @@ class PeerNetwork:
         for connection in [c for c, other_id in self._peer_ids.items() if other_id == peer_id]:
             connection.abort()
 
-    async def _dial_peer(self, peer_id: int, channel: dict[int, Connection]) -> None:
+    async def _dial_peer(self, peer_id: int, sender: StripeSender | None) -> None:
+        """Keep one connection open: of `sender`, or else the control channel."""
         host, port = self._addresses[peer_id].host, self._addresses[peer_id].peer_port
         timeout_s = max(CONNECT_TIMEOUT * self._election_timeout_s, MIN_CONNECT_TIMEOUT_S)
         while True:
@@ -197,10 +193,16 @@ class PeerNetwork:
             except OSError as error:
                 logger.debug("cannot connect to replica %d at %s:%d: %r", peer_id, host, port, error)
             else:
-                channel[peer_id] = connection
+                if sender:
+                    sender.add_connection(connection)
+                else:
+                    self._control[peer_id] = connection
                 self._on_writable()
                 await closed.wait()
-                del channel[peer_id]
+                if sender:
+                    sender.remove_connection(connection)
+                else:
+                    del self._control[peer_id]
             await asyncio.sleep(RECONNECT_DELAY * self._election_timeout_s)
 
     def _build_connection(
@@ -220,15 +222,16 @@ class PeerNetwork:
             self._silences[connection], self._peer_ids[connection] = SilenceTimer(), peer_id
             connection.send(self._keepalive)
 
-        def handle_message(message: PeerMessage | Keepalive) -> None:
+        def handle_message(message: PeerMessage | Stripe | Keepalive) -> None:
             nonlocal has_messages
             assert peer_id is not None
             if not isinstance(message, Keepalive):
                 has_messages = True
-                if isinstance(message, BlobChunk) and connection not in self._blob_sources:
-                    self._blob_sources.add(connection)
-                    connection.set_reading(self._is_receiving_blobs)
-                self._on_message(peer_id, message)
+                if isinstance(message, Stripe):
+                    for data_message in self._receiver.take_messages(connection, message):
+                        self._on_message(peer_id, data_message)
+                else:
+                    self._on_message(peer_id, message)
             elif mismatch := self._describe_mismatch(peer_id, message):
                 self._report_refusal(mismatch)
                 connection.abort()
@@ -238,7 +241,7 @@ class PeerNetwork:
         def handle_close(error: Exception | None) -> None:
             self._silences.pop(connection, None)
             self._peer_ids.pop(connection, None)
-            self._blob_sources.discard(connection)
+            self._receiver.remove_connection(connection)
             if isinstance(error, FrameError):
                 self._report_refusal(f"closed a connection of replica {peer_id}: {error}")
             if peer_id is not None and has_messages:
