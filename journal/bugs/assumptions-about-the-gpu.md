@@ -1,4 +1,4 @@
-# Seven wrong assumptions about libraries and the GPU
+# Eight wrong assumptions about libraries and the GPU
 
 Found by a model-run review of the dependencies' sources, without a GPU. The faults of a device were emulated, and so were the fixes' tests.
 
@@ -10,6 +10,7 @@ Found by a model-run review of the dependencies' sources, without a GPU. The fau
 | A client on a GPU could refuse a pretrained ResNet. | cuDNN rounds to TF32 for some batch sizes only. That changed the outputs by 0.08% and the first layer's gradient by 5.9%, against a tolerance of 3%. | 15% on a GPU, and rounding is estimated at TF32's scale. |
 | An attention pooling needed a C compiler. | PyTorch sends some `bmm` calls to Triton. | `torch.backends.python_native` turns that off. The environment variable only acts before torch is imported. |
 | The manual named one of five common operators without a deterministic kernel. | | It lists them, with substitutes. |
+| `gpsl plan --device cuda` omitted nearly all of the clinics' computation. | It timed both halves on that device. | The clinics are timed on `--client-device`, by default the CPU. |
 | `NoNewPrivileges` can keep CUDA from creating its device files. | `nvidia-modprobe` is setuid. | The units run it first, with privileges. Only read, not run. |
 
 **Wrong guess.** A larger perturbation alone did not accept the ResNet, because the emulated device's parameters are never perturbed.

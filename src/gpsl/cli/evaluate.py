@@ -1,6 +1,7 @@
 """`gpsl evaluate`: queues a run that validates given weights, and prints its result."""
 
 import contextlib
+import hashlib
 import sys
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
@@ -64,7 +65,7 @@ def run_evaluate(
             operator, replace(settings, name=name), bundle, weights, task_dir, example_data, check
         )
         assert request.initial_weights is not None
-        source_id = find_exported_run(bundle, request.initial_weights)
+        source_id = find_exported_run(bundle, hashlib.sha256(request.initial_weights).digest())
         request.settings, request.is_queued = replace(request.settings, weights_run_id=source_id), True
         submit_run(operator, request, bundle)
         run_id = request.run_id.hex()

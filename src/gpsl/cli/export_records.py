@@ -18,10 +18,8 @@ def record_export(bundle: Path, weights_path: Path, run_id: bytes) -> None:
         (directory / hashlib.file_digest(file, "sha256").hexdigest()).write_text(run_id.hex())
 
 
-def find_exported_run(bundle: Path, weights: memoryview) -> bytes:
-    """Return the id of the run that `weights` were exported from, or b""."""
+def find_exported_run(bundle: Path, weights_digest: bytes) -> bytes:
+    """Return the id of the run that the file with this SHA-256 was exported from, or b""."""
     with contextlib.suppress(OSError, ValueError):
-        return bytes.fromhex(
-            (bundle / EXPORTS_DIRECTORY_NAME / hashlib.sha256(weights).hexdigest()).read_text()
-        )
+        return bytes.fromhex((bundle / EXPORTS_DIRECTORY_NAME / weights_digest.hex()).read_text())
     return b""

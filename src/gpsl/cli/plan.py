@@ -29,7 +29,7 @@ PopulationOption = Annotated[
 DataDirectoryOption = Annotated[
     Path | None, typer.Option("--data-dir", help="Rehearsal data: one subdirectory for each client.")
 ]
-DeviceOption = Annotated[str, typer.Option(help="The PyTorch device of both halves.")]
+DeviceOption = Annotated[str, typer.Option(help="The trainer's PyTorch device.")]
 LeaderBandwidthOption = Annotated[
     float, typer.Option("--leader-mbit-s", min=0.001, help="The leader's bandwidth in each direction.")
 ]
@@ -43,6 +43,7 @@ def run_plan(
     overrides: OverridesOption = None,
     data_dir: DataDirectoryOption = None,
     device: DeviceOption = "cpu",
+    client_device: Annotated[str, typer.Option(help="The PyTorch device of the clinics.")] = "cpu",
     leader_mbit_s: LeaderBandwidthOption = DEFAULT_LEADER_MBIT_S,
     step_ms: StepTimeOption = None,
     iterations: Annotated[
@@ -81,14 +82,31 @@ def run_plan(
     calibrates = (
         not (skips_calibration or clients or population) and step_s is None and sys.platform == "linux"
     )
-    request = PlanRequest(workload, directories, device, leader_mbit_s, step_s, names, iterations, calibrates)
+    request = PlanRequest(
+        workload,
+        directories,
+        device,
+        leader_mbit_s,
+        step_s,
+        names,
+        iterations,
+        calibrates,
+        client_device=client_device,
+    )
     thread_count = workload.training.trainer_threads or max(MIN_OPERATIONS_BY_THREAD_COUNT)
     has_idle_cores = count_usable_cores() >= thread_count + 2 * BACKGROUND_THREADS
     with WorkerPool(3) as pool:
         checks = cuts = None
         if has_idle_cores:  # The checks and the reconstructions take longer than the forecast.
             training = replace(workload.training, trainer_threads=min(thread_count, BACKGROUND_THREADS))
-            checked = CostRequest(replace(workload, training=training), directories, device, 1.0, 0.0)
+            checked = CostRequest(
+                replace(workload, training=training),
+                directories,
+                device,
+                1.0,
+                0.0,
+                client_device=client_device,
+            )
             checks, request = pool.submit_call(check_task, checked), replace(request, checks_task=False)
             cuts = pool.submit_call(measure_cuts, request) if iterations else None
         forecast_request = replace(request, reconstruction_iterations=0) if cuts else request

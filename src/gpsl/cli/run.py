@@ -19,6 +19,7 @@ from gpsl.cli.metrics import show_metrics
 from gpsl.cli.run_compare import compare_runs
 from gpsl.cli.run_list import delete_run, list_runs
 from gpsl.cli.run_package import pack_task, renew_package, write_task_files
+from gpsl.cli.run_show import show_run
 from gpsl.cli.run_signatures import renew_signatures
 from gpsl.cli.run_start import PauseStepOption, start_run
 from gpsl.cli.run_wait import wait_for_run
@@ -130,10 +131,8 @@ def accept_loss(bundle: OperatorBundleOption, timeout_s: TimeoutOption = DEFAULT
     ):
         reason = status.leader and status.leader.blocked_reason
         raise GpslError(
-            f"accepting a loss would not continue the run: {reason}"
-            if reason
-            else "the drop guard holds nothing, and no absent client has been awaited for long; "
-            "`gpsl status` shows what delays the run"
+            "the drop guard holds nothing, and no absent client has been awaited for long; "
+            + (f"the run is blocked: {reason}" if reason else "`gpsl status` shows what delays the run")
         )
     call_leader(operator, api.AcceptLoss(loss, run_id=status.run.run_id), api.Done)
     print_lines("The run continues without:", *(f"  {line}" for line in describe_loss(loss)))
@@ -181,6 +180,7 @@ def renew_signature(
 
 app.command("compare")(compare_runs)
 app.command("list")(list_runs)
+app.command("show")(show_run)
 app.command("delete")(delete_run)
 app.command("metrics")(show_metrics)
 app.command("files")(write_task_files)

@@ -48,7 +48,7 @@ def list_runs(
     phases: dict[str, str] = {run.run_id.hex(): "queued" for run in run_list.queued_runs}
     phases |= {current.run_id: current.phase} if current else {}
     rows = [
-        _describe_run(run, phases.get(run.run_id.hex()))
+        describe_run(run, phases.get(run.run_id.hex()))
         for run in (*sorted(run_list.runs, key=lambda run: run.first_log_index), *run_list.queued_runs)
         if includes_deleted or not run.is_deleted
     ]
@@ -114,7 +114,7 @@ def _find_problem(run: "RunStatus", leader: "LeaderStatus | None") -> str | None
     return None
 
 
-def _describe_run(run: "PastRun", phase: str | None) -> dict[str, object]:
+def describe_run(run: "PastRun", phase: str | None) -> dict[str, object]:
     """`phase` is None for a run that precedes the current one."""
     past_phase = "abandoned" if run.abandonment else "stopped" if run.is_interrupted else "finished"
     return {

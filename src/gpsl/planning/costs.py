@@ -57,10 +57,15 @@ STATE_BYTES_PER_S = 600e6
 """These four are the same for every Task; see journal/decisions/timing-model.md."""
 
 
-class CostRequest(msgspec.Struct, frozen=True):
+class _ClientDevice(msgspec.Struct, frozen=True, kw_only=True):
+    client_device: str = "cpu"
+
+
+class CostRequest(_ClientDevice, frozen=True):
     workload: Workload
     data_directories: list[str]
     device: str
+    """The trainer's."""
     leader_mbit_s: float
     step_s: float | None
     """Replaces the measured time of a server-side step."""
@@ -98,7 +103,7 @@ def open_dataset(
 ) -> tuple[ClientEngine, SampleLoader]:
     """Load the dataset of the largest client that has readable samples."""
     workload = request.workload
-    engine = ClientEngine(build_run_settings(workload), select_device(request.device))
+    engine = ClientEngine(build_run_settings(workload), select_device(request.client_device))
     engine.is_model_checked = not checks_task
     sample_counts = build_population(workload.population, workload.training.seed).sample_counts
     directories = list(map(Path, request.data_directories))
@@ -148,7 +153,11 @@ def _choose_reduced_size(request: CostRequest, engine: ClientEngine, loader: Sam
     size -= size % MIN_REDUCED_BATCH_SIZE  # Threads divide the rows evenly.
     if request.step_s is None:
         size *= 2  # This halves the error from the step's fixed cost.
-    return size if engine.device.type == "cpu" and 2 * size < engine.training.batch_size else None
+    return (
+        size
+        if select_device(request.device).type == "cpu" and 2 * size < engine.training.batch_size
+        else None
+    )
 
 
 def _train_first_step(
@@ -161,7 +170,7 @@ def _train_first_step(
     )
     assert loader.layout
     layout = loader.layout
-    trainer = LocalTrainer(settings, None, TOTAL_STEPS, layout, engine.device, checks_task)
+    trainer = LocalTrainer(settings, None, TOTAL_STEPS, layout, select_device(request.device), checks_task)
     sizes = trainer.prepared.get_tensor_sizes(layout)
     thread_count = choose_trainer_threads(engine.training.batch_size, sizes)
     pipeline = PipelineSettings(automatic_trainer_threads=thread_count)

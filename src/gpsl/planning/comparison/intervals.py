@@ -9,7 +9,7 @@ from collections.abc import Callable
 
 import msgspec
 import numpy as np
-from scipy import stats
+from scipy.special import stdtrit
 
 from gpsl.ledger.sample_results import GROUP_COUNT
 from gpsl.sampling.draws import Array
@@ -71,4 +71,4 @@ def _compute_margin(difference: float, replicates: list[float], resolution: floa
         return math.nan
     values = np.array(replicates + [difference] * (GROUP_COUNT - len(replicates)))  # With the empty groups.
     variance = (GROUP_COUNT - 1) * values.var() + resolution**2
-    return float(stats.t.ppf((1 + CONFIDENCE) / 2, len(replicates) - 1) * math.sqrt(variance))
+    return float(stdtrit(len(replicates) - 1, (1 + CONFIDENCE) / 2) * math.sqrt(variance))
