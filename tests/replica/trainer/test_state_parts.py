@@ -132,6 +132,16 @@ def test_standby_and_leader_read_only_the_parts_that_they_lack():
     assert replica.read_digests == [replica.digest] * 2
 
 
+@pytest.mark.parametrize("weight_count", [100, 1000, 1100])
+def test_evaluation_reads_a_part_that_ends_with_optimizer_state(weight_count):
+    model, replica = {"weight": torch.randn(weight_count)}, Replica()
+    replica.commit_trees({"server": {"model": model, "optimizer": {"state": {0: torch.randn(3000)}}}})
+    state = PartStore(replica.read_blob).read_state(replica.digest)
+    expected = {"server": {"model": model, "optimizer": {"state": {}}}}
+    assert encode_tree(decode_state(state)) == encode_tree(expected)
+    assert len(state.parts) == -(-weight_count // 1000)
+
+
 def test_missing_part_ends_a_preload_silently_and_fails_a_load():
     replica = Replica()
     replica.commit_trees({"server": torch.randn(5000)})

@@ -92,8 +92,11 @@ class PartStore:
 
     def read_state(self, digest: bytes) -> StateWithParts:
         """Return a state for an evaluation. Only the parts that are not in memory come from the disk."""
-        index = remove_optimizer_state(self._read_blob(digest))
-        parts = self._read_parts(list_locations(index))
+        index = remove_optimizer_state(whole_index := self._read_blob(digest))
+        keys = {key for locations in list_locations(index).values() for key, _, _ in locations}
+        # A part may end with an optimizer's slices, so only `whole_index` gives its size.
+        trees = list_locations(whole_index).items()
+        parts = self._read_parts({name: [x for x in locations if x[0] in keys] for name, locations in trees})
         return StateWithParts(index, {key: part.buffer.content for key, part in parts.items()})
 
     def load_state(self, digest: bytes) -> StateWithParts:
