@@ -345,7 +345,7 @@ def convert_toml(document: dict[str, Any], schema: type[T], overrides: Sequence[
 
 
 def _refuse_deferral(document: dict[str, Any]) -> None:
-    if isinstance(cluster := document.get("cluster"), dict) and "deferral_timeout_s" in cluster:
+    if isinstance(cluster := document.get("cluster"), dict) and cluster.get("deferral_timeout_s") is not None:
         raise ConfigurationError(
             "cluster.deferral_timeout_s was removed, because it biased the batches; delete it. To wait less "
             "for absent clients, lower cluster.departure_timeout_s, or set training.max_prefetch_bytes"
