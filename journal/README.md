@@ -168,4 +168,5 @@ figures can be out of date. The [manual](../docs/README.md) describes the presen
 - [A clinic's hours and storage rule are in the ledger](decisions/clinic-policy-in-the-ledger.md)
 - [The run queue, deletion, and evaluation as a run](decisions/run-queue.md)
 - [Comparing two runs on the clinics' data](decisions/run-comparison.md)
+- [Why `export`, `run compare` and `evaluate` are still slow](decisions/command-times.md)
 - [Work on speed that was not released](decisions/unreleased-speed-work.md)
