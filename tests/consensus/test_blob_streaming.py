@@ -304,3 +304,18 @@ def test_heartbeats_that_a_state_delays_cause_no_election(delays_chunks):
     cluster.should_drop = lambda *_: False
     cluster.wait_until(lambda: cluster.get_payloads(0))
     assert len(cluster.checker.leader_names) == 1
+
+
+def test_a_new_leader_sends_its_first_state_once_although_a_follower_lacks_the_previous_one():
+    cluster = MeteredScenario(5)
+    cluster.should_drop = lambda _, receiver_id, message: receiver_id == 4 and isinstance(message, BlobChunk)
+    digests = cluster.commit(b"first", build_state(0))
+    cluster.run_for(3)
+    cluster.nodes[0].kill(resets_connections=True)
+    cluster.should_drop = lambda *route: isinstance(route[2], BlobChunk) and route[2].digest in digests
+    cluster.wait_until(cluster.get_leader)
+    cluster.run_for(0.5)
+    cluster.sent_bytes.clear()
+    cluster.commit(b"second", build_state(1, 20), digests)
+    cluster.wait_until(lambda: b"second" in cluster.get_payloads(4))
+    assert cluster.sent_bytes[cluster.get_leader().replica_id] == 20 * BLOB_BYTES

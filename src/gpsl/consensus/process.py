@@ -209,7 +209,7 @@ class _ReplicaDriver:
     def _process_changes(self) -> None:
         self._replica.process_changes()
         if isinstance(self._replica, Replica):
-            self._network.set_blob_reception(self._replica.can_receive_blobs())
+            self._network.set_blob_reception(not self._replica.log.blobs.is_backlogged)
         # Jobs start after the sends: TLS releases the GIL for every 16 KB, and a disk thread would take it.
         for job in self._unstarted_jobs:
             self._start_job(job)

@@ -154,12 +154,6 @@ class Replica:
             for outbox in self._outboxes.values():
                 outbox.clear_stalled_items()
 
-    def can_receive_blobs(self) -> bool:
-        """A replica whose disk fails receives them too, and discards them."""
-        return (
-            self.log.blobs.unwritten_bytes < self.log.limits.unwritten_bytes or not self._disk.is_writable()
-        )
-
     def watch_application(self, cpu_time: float, elapsed_s: float) -> bool:
         """Return whether to kill the application's process. Call this several times a second.
 

@@ -36,7 +36,7 @@ class SimulatedNetwork:
 
     def can_send_data(self, sender_id, receiver_id):
         process = self._nodes[receiver_id].process if receiver_id < len(self._nodes) else None
-        if process and process.replica and not process.replica.can_receive_blobs():
+        if process and process.replica and process.replica.log.blobs.is_backlogged:
             return False
         return self._data_counts[sender_id, receiver_id] < MAX_DATA_MESSAGES_IN_FLIGHT
 

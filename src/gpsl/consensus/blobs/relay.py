@@ -28,13 +28,13 @@ class HeldAppends:
         """With the sender, and the time of arrival."""
         self._awaited_count = 0
         self._blob_time = 0.0
-        """When the last awaited blob arrived."""
+        """When the last awaited blob arrived, or this replica last refused to read one."""
 
     def take_ready_items(self, term: int, blob_duration: float) -> Iterator[tuple[int, Append]]:
         while self.items:
             peer_id, append, arrival_time = self.items[0]
             awaited_count = sum(digest not in self._log.blobs for digest in append.relayed_blobs)
-            if awaited_count < self._awaited_count:
+            if awaited_count < self._awaited_count or self._log.blobs.is_backlogged:
                 self._blob_time = self._clock.now
             deadline = max(arrival_time, self._blob_time) + RELAY_TIMEOUT + 2 * blob_duration
             if awaited_count and self._clock.now < deadline and append.term >= term:

@@ -65,8 +65,7 @@ class BlobStore:
         self._stage_bytes = limits.stage_bytes
         self._staged_numbers = itertools.count()
         self.pending_writes: dict[bytes, Sequence[Buffer]] = {}
-        self.unwritten_bytes = 0
-        """The size of `pending_writes`."""
+        self._unwritten_bytes, self._max_unwritten_bytes = 0, limits.unwritten_bytes
         self._write_jobs: dict[bytes, tuple[Callable[[], None], StagedBlob | None]] = {}
         self._pending_reads: list[bytes] = []
         self._pending_deletions: set[bytes] = set()
@@ -80,6 +79,11 @@ class BlobStore:
 
     def __contains__(self, digest: bytes) -> bool:
         return digest in self._durable_sizes or digest in self.pending_writes
+
+    @property
+    def is_backlogged(self) -> bool:
+        """Whether to stop receiving blobs. With a failing disk, they are received and discarded."""
+        return self._unwritten_bytes >= self._max_unwritten_bytes and self._disk.is_writable()
 
     def get_size(self, digest: bytes) -> int:
         return self._durable_sizes.get(digest) or sum(map(len, self.pending_writes.get(digest, ())))
@@ -151,7 +155,7 @@ class BlobStore:
             self.discard_staged_blob(staged)
             return
         self.pending_writes[digest] = chunks
-        self.unwritten_bytes += (size := sum(map(len, chunks)))
+        self._unwritten_bytes += (size := sum(map(len, chunks)))
         key: Hashable = digest
         # Unlike `store_blob`, a staged blob replaces an existing file only once it is durable.
         if size >= self._stage_bytes or digest in self._failed_reads:
@@ -347,7 +351,7 @@ class BlobStore:
 
     def _remove_write(self, digest: bytes) -> int:
         self._write_jobs.pop(digest, None)
-        self.unwritten_bytes -= (size := sum(map(len, self.pending_writes.pop(digest))))
+        self._unwritten_bytes -= (size := sum(map(len, self.pending_writes.pop(digest))))
         return size
 
     def _mark_durable(self, digest: bytes, size: int) -> None:

@@ -152,7 +152,7 @@ class Leader:
         progress = self.followers[peer_id]
         if progress.rejoin is None or progress.rejoin[0] != nonce:
             progress.match_index = progress.counted_index = 0
-            progress.is_recovering = True
+            progress.is_recovering, progress.has_relayed = True, False
             progress.restart_stream(self._log.last_index)
             progress.rejoin = nonce, self.append_entry(b"")
 

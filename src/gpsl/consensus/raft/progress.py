@@ -66,6 +66,8 @@ class Progress:
         self.read_id = 0
         self.is_disk_writable = True
         self._is_log_complete = self.is_recovering = False
+        self.has_relayed = False
+        """Once it has been sent an entry with relayed blobs, missing blobs mean that it cannot keep up."""
         self._unsent_bytes = 0
         self.restart_stream(log.last_index)
 
@@ -104,9 +106,9 @@ class Progress:
             self._queue_append([])
 
     def is_current(self) -> bool:
-        """Return whether the follower counts, has been sent every committed entry, and lacks no blob."""
+        """Return whether the follower counts, has been sent every committed entry, and keeps up."""
         is_behind = self._is_probing or self._sent_index < self._log.commit_index
-        return self._is_log_complete and not (is_behind or self.is_recovering)
+        return not (is_behind or self.is_recovering) and (self._is_log_complete or not self.has_relayed)
 
     def poll_streaming(self) -> bool:
         """Return whether the follower has a backlog, which has changed since the last call."""
@@ -177,6 +179,7 @@ class Progress:
                 elif blob and blob.is_relayed:
                     relayed_blobs.append(digest)
         self._queue_append(entries).relayed_blobs = tuple(relayed_blobs)
+        self.has_relayed |= bool(relayed_blobs)
         self.pushed_index = max(self.pushed_index, self._sent_index)
         return byte_count
 
