@@ -99,6 +99,7 @@ figures can be out of date. The [manual](../docs/README.md) describes the presen
 
 - [The image dataset and its CSV reader](decisions/image-dataset.md)
 - [Decoders for compressed DICOM](decisions/dicom-decoders.md)
+- [A clinic's rate: loader processes, reduced decoding and the pixel cache](decisions/clinic-rate.md)
 - [Every finding is declared](decisions/declared-findings.md)
 - [A split keeps each patient on one side](decisions/patient-groups.md)
 - [One current dataset instead of order probes](decisions/one-current-dataset.md)

@@ -254,6 +254,19 @@ def test_processes_report_pixel_digests_and_see_a_removed_row(tmp_path, monkeypa
         load_chunks(loader)
 
 
+def test_image_that_changes_after_its_prefetch_is_loaded_again(tmp_path):
+    rows = write_clinic(tmp_path, len(ROWS), 0, seed=0)
+    loader = create_loader(load_images(tmp_path, "labels.csv"), 1)
+    with loader.prefetch_rows(ROWS[:4]):
+        loader.load_rows(ROWS[:1], "probe")
+        expected, _ = loader.load_rows(ROWS[3:4], "probe")  # The one process has then loaded all four.
+        (tmp_path / rows[1][0]).write_bytes((tmp_path / rows[3][0]).read_bytes())
+        os.utime(tmp_path / rows[1][0], (0, 0))
+        (tmp_path / rows[2][0]).unlink()
+        assert torch.equal(loader.load_rows(ROWS[1:2], "probe")[0], expected)
+        assert isinstance(loader.check_row(2), UnreadableImageError)
+
+
 def test_waiting_request_loads_ahead_until_it_is_discarded(tmp_path):
     dataset = LoggedDataset(tmp_path)
     worker = start_worker(tmp_path, load_dataset=lambda _: dataset)

@@ -216,6 +216,7 @@ class Cluster:
             | training,
             "cluster": cluster or {},
             "task": {"sample_counts": SAMPLE_COUNTS} | (task or {}),
+            "has_sample_seeds": True,
         }
         self.run_id = os.urandom(16)
         self.call_leader(api.StartRun(self.run_id, msgspec.convert(document, RunSettings), None, pause_step))

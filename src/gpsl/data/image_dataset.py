@@ -42,7 +42,7 @@ class ImageDataset(Dataset[tuple[torch.Tensor, torch.Tensor]]):
 
     reduced_decoding = False
     """Off by default, because the pixels then differ from those of a copy in another format. Turn it on for
-    large JPEG 2000 or JPEG files, which decode up to 40 times as fast. See journal/decisions/clinic-rate.md.
+    large JPEG 2000 or JPEG files, which decode up to 25 times as fast. See journal/decisions/clinic-rate.md.
     """
 
     _labels_file: LabelsFile | None = None

@@ -18,7 +18,8 @@ from torch.utils._pytree import tree_leaves
 
 from gpsl.client.datasets.manifest import UNREADABLE_KEY
 from gpsl.client.datasets.row_reader import MIN_BASE_TIMEOUT_S, RowReader
-from gpsl.client.datasets.sample_loader import MAX_CHUNK_ROWS, raise_if_host_error
+from gpsl.client.datasets.sample_errors import raise_if_host_error
+from gpsl.client.datasets.sample_loader import MAX_CHUNK_ROWS
 from gpsl.client.passes.inputs import iterate_tensors
 from gpsl.errors import DataError
 from gpsl.model.tensors import encode_tensor

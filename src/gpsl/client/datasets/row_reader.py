@@ -24,6 +24,7 @@ from gpsl.client.datasets.dataset_layers import (
     may_reorder_rows,
 )
 from gpsl.client.datasets.interruption import INTERRUPTION_CHECK
+from gpsl.client.datasets.sample_versions import hash_sample_versions
 from gpsl.client.loaders.parallel_loads import MAX_WINDOW_JOBS, Job, Keys, ParallelLoads, Result
 from gpsl.client.loaders.sample_pickling import pickle_sample
 from gpsl.client.passes.engine import ClientEngine
@@ -218,7 +219,11 @@ class RowReader:
         try:
             for index, job in enumerate(jobs):
                 next_jobs = jobs[index : index + MAX_WINDOW_JOBS]
-                if result := self._parallel_loads.take_result(next_jobs, sizes, check_interruption):
+                result = self._parallel_loads.take_result(next_jobs, sizes, check_interruption)
+                has_failed = result is None
+                if result and result.version and result.version != self._hash_version(job):
+                    result = None  # An upload would record the new version for the former sample.
+                if result:
                     taken.append((job, result))
                     values.append(pickle.loads(result.content))
                     if collector:
@@ -230,7 +235,7 @@ class RowReader:
                         values.append(self._load_value(np.array(job.rows), job.keys))
                 self._last_load_has_drawn = None
                 has_drawn |= result.has_drawn if result else self.has_drawn(*job.keys)
-                self._parallel_loads.record_outcome(has_failed=result is None)
+                self._parallel_loads.record_outcome(has_failed)
                 self.engine.on_progress()
         except Exception:
             self._parallel_loads.return_results(taken)
@@ -246,13 +251,25 @@ class RowReader:
         INTERRUPTION_CHECK.set(None)
         if torch.get_num_threads() > 1:
             torch.set_num_threads(1)
+        version = self._hash_version(job)
         with PixelCollector(digest_sizes) as digests:
             content = pickle_sample(self._load_value(np.array(job.rows), job.keys))
         has_drawn = self.has_drawn(*job.keys)
         is_modified = self._has_modified_sample(job, content, has_drawn)
         return Result(
-            job.keys, digest_sizes, started_at, time.monotonic(), content, has_drawn, digests, is_modified
+            job.keys,
+            digest_sizes,
+            started_at,
+            time.monotonic(),
+            content,
+            has_drawn,
+            digests,
+            is_modified,
+            version,
         )
+
+    def _hash_version(self, job: Job) -> bytes | None:
+        return hash_sample_versions(self.dataset, np.array(job.rows), b"")
 
     def _has_modified_sample(self, job: Job, content: bytes, has_drawn: bool) -> bool:
         """Return whether `job`, which a loader process has just run, has changed a stored sample."""

@@ -8,6 +8,8 @@ from collections.abc import Callable, Iterator, Sequence
 
 import numpy as np
 
+from gpsl.errors import DataError
+
 MIN_BURST_COUNT = 6
 MIN_BURST_FRACTION = 0.1
 """A group of samples shows a burst if this many and this fraction of them are unreadable."""
@@ -43,6 +45,11 @@ def find_host_error(error: BaseException) -> BaseException | None:
         ):
             return cause
     return None
+
+
+def raise_if_host_error(error: BaseException) -> None:
+    if cause := find_host_error(error):
+        raise DataError(f"its host cannot load samples: {describe_kind(cause)}") from error
 
 
 def iterate_causes(error: BaseException | None) -> Iterator[BaseException]:

@@ -19,7 +19,7 @@ from gpsl.client.datasets.batch_mixing import check_batch_mixing
 from gpsl.client.datasets.class_lists import describe_classes
 from gpsl.client.datasets.dataset_layers import iterate_base_datasets
 from gpsl.client.datasets.row_reader import RowReader
-from gpsl.client.datasets.sample_errors import describe_kind, find_host_error
+from gpsl.client.datasets.sample_errors import raise_if_host_error
 from gpsl.client.loaders.parallel_loads import Job
 from gpsl.client.passes.engine import ClientEngine
 from gpsl.client.passes.inputs import check_finite, iterate_tensors
@@ -324,11 +324,6 @@ class SampleLoader(RowReader):
 def describe_sample_error(error: Exception) -> str:
     """An error's message may name a file, and sample ids stay at the client."""
     return "NaN or infinity" if isinstance(error, FloatingPointError) else type(error).__name__
-
-
-def raise_if_host_error(error: BaseException) -> None:
-    if cause := find_host_error(error):
-        raise DataError(f"its host cannot load samples: {describe_kind(cause)}") from error
 
 
 def _list_shapes(batch: Any) -> list[torch.Size]:

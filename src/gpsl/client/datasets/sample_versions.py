@@ -7,7 +7,7 @@ from typing import Any
 from torch.utils.data import Dataset
 
 from gpsl.client.datasets.dataset_layers import iterate_base_rows
-from gpsl.client.datasets.sample_loader import raise_if_host_error
+from gpsl.client.datasets.sample_errors import raise_if_host_error
 from gpsl.client.passes.inputs import CHECKSUM_BYTES
 from gpsl.model.loading import convert_task_errors
 from gpsl.sampling.draws import Array

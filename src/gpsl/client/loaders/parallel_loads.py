@@ -64,6 +64,8 @@ class Result(NamedTuple):
     pixel_digests: dict[int, ImageSize]
     is_modified: bool
     """Whether the load has changed a stored sample."""
+    version: bytes | None
+    """The version that the dataset has declared before the load, if any."""
 
 
 class _Stream:

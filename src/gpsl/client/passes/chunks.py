@@ -12,11 +12,11 @@ import numpy as np
 import torch
 
 from gpsl.client.datasets.open_epochs import EpochData, OpenEpochs
+from gpsl.client.datasets.sample_errors import raise_if_host_error
 from gpsl.client.datasets.sample_loader import (
     SampleLoader,
     SampleModifiedError,
     describe_sample_error,
-    raise_if_host_error,
 )
 from gpsl.client.loaders.parallel_loads import MAX_AGE_S
 from gpsl.client.passes.decoding_meter import DECODING_METER
