@@ -17,6 +17,7 @@ It also denied uses after a restore, until the client had connected, and for goo
 | Later revisions of a window | The ledger counts each client's used rows, and tells it in each session. |
 
 A denial names the last commit that the client saw, which also covers a restored disk image. Incomplete evidence gives exit code 3, also if a use was found, because 1 means "not used" to a script.
+The first version also gave 3 for a found use after a replaced host, which would have lasted for good and failed the case `replaced_host_loses_sample_list`. Such a lookup names the loss, and exits with 0.
 
 **Rejected.** Inode numbers do not show a restore, because ext4 reuses them. A hard link in the index would keep deleted records on disk.
 

@@ -122,6 +122,13 @@ def test_lost_records_are_named_whether_or_not_a_use_remains(tmp_path, run_index
         assert exit_code == INCOMPLETE_EXIT_CODE and expected in output and str(directory) in output
 
 
+def test_recorded_state_loss_allows_the_proof_of_a_use_and_no_denial(tmp_path):
+    (serve_run(tmp_path, RecordedRun([32], 8, window_steps=1)) / "lost-records").touch()
+    exit_code, output = run_lookup(tmp_path, TRAINED_INDEX, *select_records(tmp_path))
+    assert exit_code == 0 and "may have further uses" in output
+    assert run_lookup(tmp_path, UNUSED_INDEX, *select_records(tmp_path))[0] == INCOMPLETE_EXIT_CODE
+
+
 def test_restart_does_not_reuse_the_number_of_a_lost_file(tmp_path):
     directory = serve_run(tmp_path, run := RecordedRun([32], 8, window_steps=1))
     LOSSES["last file"](directory)

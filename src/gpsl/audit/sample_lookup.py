@@ -111,11 +111,14 @@ class SampleLookup(msgspec.Struct, frozen=True):
         return any(gaps) or self.is_restored or any(upload.state == "unknown" for upload in self.uploads)
 
     def get_exit_code(self) -> int:
-        """Return 0 if a step has used the sample, and 1 if none has, unless the answer may lack a use."""
+        """Return 0 if a step has used the sample, and 1 if none has, unless the answer may lack a use.
+
+        A loss that the client has recorded is permanent, so it does not fail every later proof of a use.
+        """
+        if self.is_trained and not replace(self, incomplete_runs=[]).has_lost_evidence:
+            return 0
         if self.has_lost_evidence:
             return INCOMPLETE_EXIT_CODE
-        if self.is_trained:
-            return 0
         return INCOMPLETE_EXIT_CODE if self.omitted_runs or self.unsearched_validation_runs else 1
 
 
