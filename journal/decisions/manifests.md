@@ -59,7 +59,8 @@ from one part to two would then skip every sample. Groups and declared versions 
 | A preloaded tail is checked without a load | That check loads the former epoch again. |
 | Moved parts with equal ids and private generators | Deleted: a generator's seed depends on its part's position, so those samples are withdrawn. |
 
-The earlier releases' reproductions of sample, row and validation bugs pass unchanged, and none is retired. Two need another expectation for other changes:
+Of the earlier releases' reproductions of sample, row, validation and sampling bugs, manifests retire none. `deleted_records_prevent_return` and `successor_guard_holds` set
+`deferral_timeout_s`, which is gone, and the two about deferral were not run. Two more need another expectation for other changes:
 `replaced_host_loses_sample_list` gets exit code 3 from the lookup, because records are lost, and `failover_leaves_third_copy_of_rows` waits for one particular successor, which was not elected.
 
 ## Failures and wrong guesses

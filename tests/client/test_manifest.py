@@ -89,7 +89,7 @@ def test_input_is_corrected_only_in_place_and_with_its_label(current, expected):
     former = build_manifest([(10, 1), (20, 2), (30, 3)])
     matches = match_samples(former, build_manifest(current))
     assert matches.tolist() == expected
-    assert is_replaced(former, matches) == (expected.count(MISSING) == 2)
+    assert is_replaced(former, build_manifest(current), matches != MISSING) == (expected.count(MISSING) == 2)
 
 
 def test_declared_id_is_never_taken_for_a_corrected_one():

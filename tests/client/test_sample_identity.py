@@ -224,7 +224,9 @@ def find_borrowed_numbers(directory, allocation, numbers):
     return {numbers[index] for index in open_epoch(worker, 1, allocation).excluded}
 
 
-@pytest.mark.parametrize("numbers", [range(120), range(-3, 100), range(30, 130), range(99, -1, -1)])
+@pytest.mark.parametrize(
+    "numbers", [range(120), range(-3, 100), range(30, 130), range(99, -1, -1), range(70, 100)]
+)
 def test_restarted_client_finds_its_borrowed_samples_in_changed_data(tmp_path, numbers):
     allocation, borrowed = finish_run(tmp_path)
     assert find_borrowed_numbers(tmp_path, allocation, numbers) == borrowed.intersection(numbers)

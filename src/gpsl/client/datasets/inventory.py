@@ -147,7 +147,8 @@ class InventoryTaker:
         former = former or store.guess_manifest(allocation, current, get_salt)
         if former is None and current.manifest.ids is not None:
             raise SampleListChangedError(SAMPLE_LIST_CHANGED)
-        if former is None or is_replaced(former, matches := match_samples(former, current.manifest)):
+        matches = match_samples(former or Manifest(0), current.manifest)
+        if former is None or is_replaced(former, current.manifest, matches != MISSING):
             raise DataError(
                 "its samples have no ids and have changed, so it cannot identify those that the run's last "
                 "step borrowed; restore the order, and append new samples at the end"

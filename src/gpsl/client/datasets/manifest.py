@@ -110,19 +110,19 @@ def translate_tail(former: Manifest, current: Manifest, tail: Sequence[int]) -> 
 
 
 def has_other_inputs(former: Manifest, current: Manifest) -> bool:
-    """Return whether `current` lacks the input of most content ids of `former`, even if they match."""
+    """Return whether `current` lacks most inputs of `former`, even if they match as corrections."""
     if former.keys is None or current.keys is None:
         return False
-    return is_replaced(former, np.where(find_members(former.keys, current.keys), 0, MISSING))
+    return is_replaced(former, current, find_members(former.keys, current.keys))
 
 
-def is_replaced(manifest: Manifest, matches: Array) -> bool:
-    """Return whether most content ids of `manifest` are `MISSING` in `matches`.
+def is_replaced(former: Manifest, current: Manifest, is_found: Array) -> bool:
+    """Return whether most content ids of `former` are not found, and most of those of `current` are new.
 
     The samples may then still exist under other ids, as after a new normalization and a new order.
     """
-    has_content_id = manifest.find_content_ids()
-    return bool(2 * np.count_nonzero(matches[has_content_id] == MISSING) > np.count_nonzero(has_content_id))
+    found_count = np.count_nonzero(is_found[former.find_content_ids()])
+    return all(2 * found_count < np.count_nonzero(side.find_content_ids()) for side in (former, current))
 
 
 def _match_keys(former: Manifest, current: Manifest) -> Array:

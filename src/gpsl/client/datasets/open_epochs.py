@@ -338,7 +338,7 @@ class OpenEpochs:
     def _locate_samples(self, data: EpochData, manifest: Manifest) -> None:
         samples = data.current_list.locate_samples(manifest)
         if (rows := samples.rows) is not None:
-            if is_replaced(manifest, rows) and 2 * data.loader.row_count > len(rows):
+            if is_replaced(manifest, data.current_list.manifest, rows != MISSING):
                 raise SampleListChangedError(
                     f"most samples of epoch {data.epoch} have other inputs, and no ids; restore the data"
                 )

@@ -1,7 +1,8 @@
 """A removed row redraws a `random_split`, and the final evaluation then skips most validation samples.
 
 The load reads every sample, and calls a seeded `random_split`. The clinic removes one row within the epoch.
-Expected: 99 or 100 validated samples. Observed: 28, and none of them has trained.
+Expected: 99 or 100 validated samples. Observed: 28, and none of them has trained. The redrawn split also
+withdraws 65 training samples, on record.
 
 The probable cause: the last step borrows a sample, so the next epoch loads the present rows, and the Task stores
 the validation side of that other split. `--control` removes no row.
@@ -202,7 +203,7 @@ def run_case(is_control):
         deployment.start_all()
         deployment.start_run("--pause-at", 2, "--wait")
         write_labels(deployment, [n for n in NUMBERS if is_control or n != 150], 200)
-        time.sleep(4)  # Above MIN_FILE_AGE_S.
+        time.sleep(30)  # The client observes the change within this time.
         deployment.write_file("validated-numbers", "")  # The first step repeats its batch without gradients.
         deployment.check_command("run", "resume")
         if not wait_until(lambda: ": finished" in deployment.check_command("status"), 20):
