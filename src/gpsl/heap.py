@@ -1,5 +1,6 @@
-"""Options of glibc's allocator. Other allocators keep their defaults. See journal/decisions/data-plane.md."""
+"""The garbage collector, and the options of glibc's allocator. See journal/decisions/data-plane.md."""
 
+import atexit
 import contextlib
 import ctypes
 import gc
@@ -70,3 +71,14 @@ def reuse_freed_buffers(max_retained_bytes: int) -> None:
 def _set_allocator_option(option: int, value: int) -> None:
     if set_option := getattr(ctypes.CDLL(None), "mallopt", None):
         set_option(option, value)
+
+
+@contextlib.contextmanager
+def pause_garbage_collection() -> Iterator[None]:
+    """The block imports PyTorch, whose objects each collection would traverse, also those at the exit."""
+    atexit.register(gc.freeze)
+    gc.disable()
+    try:
+        yield
+    finally:
+        gc.enable()

@@ -2,6 +2,7 @@
 
 import functools
 import gc
+import importlib
 import logging
 import os
 import queue
@@ -66,6 +67,8 @@ def serve_trainer(config: messages.TrainerConfig, coordinator_socket: socket.soc
     replies.put(messages.TrainerStarted(build))
     trainer = Trainer(device, replies.put, Arena(config.arena_descriptor), read_state)
     trainer.build_shard_pool = lambda settings: ShardPool(settings, config, read_state, replies.put)
+    if requests.empty():  # A run's first optimizer would import this, which takes almost as long as `torch`.
+        importlib.import_module("torch._dynamo")
     directory = WorkingDirectory()
     while True:
         if trainer.has_work and requests.empty():

@@ -32,6 +32,8 @@ def convert_former_attributes(
     """Move the attributes to `trees["task"]["former_values"]`. `is_built` recognizes an unchanged value."""
     task_tree, entries = trees.setdefault("task", {}), dict[tuple[str, str], Any]()
     late_trees = [tree or {} for _, tree in trees.pop("task_changes", None) or ()]
+    alias_groups = trees["client"].get("aliases") or task_tree.get("aliases", ())
+    view_keys = {tuple(path[1:3]) for group in alias_groups for path, _, _ in group}
     for index, (tree_name, store_name, root) in enumerate(_STORES):
         stores = [trees[tree_name].get(store_name, {})]
         stores += (tree.get(store_name, {}) for tree in late_trees if tree_name != "client")
@@ -41,6 +43,8 @@ def convert_former_attributes(
             entries |= {(path, name): (MISSING, False, False) for name in deleted_names}
             for name, value in values.items():
                 is_in_place = descriptions.get(name, [False])[0]
+                if (key, name) in view_keys and not is_in_place:  # A step has made it share memory.
+                    entries[f"the memory of {path}", name] = value, False, False
                 entries[path, name] = value, is_in_place, is_built(("attribute", index, key, name), value)
     task_tree["former_values"] = entries
 

@@ -392,8 +392,6 @@ class ModelHalf:
             if "replanned_groups" in tree:
                 replan_groups(self.optimizer.param_groups, *tree["replanned_groups"])
         load_scheduler(self.scheduler, tree["scheduler"])
-        if tree.get("lost_steps"):  # In state format 2, a scheduler may lag.
-            self.advance_scheduler(tree["lost_steps"] * self._scheduler_steps_left // self.total_steps)
 
     @contextlib.contextmanager
     def preserve_replanned_schedule(self, tree: dict[str, Any]) -> Iterator[None]:
@@ -444,7 +442,6 @@ class ModelHalf:
         values = [{key: group[key] for key in group if key in keys} for group in self.optimizer.param_groups]
         return tree | {
             "replanned_groups": (values, self._rate_factor / previous_factor),
-            "lost_steps": 0,
             "has_assigned_rate": False,
             "deferred_steps": deferred_steps,
             "scheduler": None,
