@@ -1,5 +1,6 @@
 """`gpsl client`."""
 
+import importlib
 import logging
 import os
 from collections.abc import Iterator
@@ -11,6 +12,7 @@ import typer
 
 from gpsl.cli.common import DEFAULT_TIMEOUT_S, exit_on_signals, print_lines
 from gpsl.errors import ConfigurationError, GpslError, TaskError
+from gpsl.heap import pause_garbage_collection
 
 if TYPE_CHECKING:
     from gpsl.client.check import DatasetScan
@@ -114,6 +116,9 @@ def run_client(
         with _explain_missing_task(settings.training.task, "run `gpsl package check` once a run has started"):
             check_client(bundle, settings, data_dir, device, policy, max_samples)
         return
+
+    with pause_garbage_collection():  # A client imports it again at the start of each run.
+        importlib.import_module("torch")
 
     from gpsl.client.connection.runner import ClientConfig
     from gpsl.client.daemon import ProcessContext, leave_run, serve_client

@@ -1,7 +1,6 @@
 """`gpsl run start`, and its steps that `gpsl evaluate` shares."""
 
 import contextlib
-import inspect
 import itertools
 import os
 import time
@@ -204,12 +203,10 @@ def _read_initial_weights(path: Path, label: str) -> bytes:
 def _check_task(settings: "RunSettings", weights: bytes | None, weights_label: str) -> None:
     """Do what the leader's trainer will do first, unless the Task's modules are not installed here."""
     import torch
-    from torch.optim import Optimizer
 
     from gpsl.model.loading import convert_task_errors, import_task_class, load_task
     from gpsl.model.package_imports import check_hidden_modules
     from gpsl.replica.trainer.evaluation.evaluator import has_validation
-    from gpsl.replica.trainer.optimizers.rate_factor import replace_method
     from gpsl.replica.trainer.state.halves import SplitModel
     from gpsl.settings import PipelineSettings
 
@@ -228,9 +225,7 @@ def _check_task(settings: "RunSettings", weights: bytes | None, weights_label: s
     if weights is not None:
         with convert_task_errors(f"loading {weights_label}"):
             model.load_initial_weights(weights)
-    # This method's decorator would import `torch._dynamo`, which takes almost as long as `torch`.
-    with replace_method(Optimizer, "add_param_group", inspect.unwrap(Optimizer.add_param_group)):
-        model.reset_optimizers(PipelineSettings(), None)
+    model.reset_optimizers(PipelineSettings(), None)
 
 
 def _wait_for_final_evaluation(operator: "Operator") -> None:

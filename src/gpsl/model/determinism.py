@@ -1,10 +1,12 @@
 """Makes PyTorch repeat its results, as a failover requires. See journal/decisions/gpu.md."""
 
 import functools
+import inspect
 import os
 import sys
 
 import torch
+from torch.optim import Optimizer
 
 VECTOR_MATH_FUNCTIONS = (
     *(torch.sqrt, torch.exp, torch.log, torch.log2, torch.log10, torch.trunc),
@@ -51,6 +53,8 @@ def _disable_compilers() -> None:
     """TorchScript and `torch.compile` choose their kernels by the calls that a process has seen before."""
     torch._C._jit_set_profiling_mode(False)
     os.environ["TORCH_COMPILE_DISABLE"] = "1"
+    # This method's decorator would import `torch._dynamo`, which takes almost as long as `torch`.
+    Optimizer.add_param_group = inspect.unwrap(Optimizer.add_param_group)  # type: ignore[method-assign]
     if "torch._dynamo" in sys.modules:  # Its import reads that variable, and takes a second.
         torch.compiler.set_stance("force_eager")
 

@@ -50,7 +50,7 @@ class TrainingEngine:
         self._training, self._device = settings.training, device
         self._set_threads(PipelineSettings())
         self.model = SplitModel(load_task(settings), self._training.seed, device)
-        self.model.reset_optimizers(PipelineSettings(), None)  # The first optimizer imports much of torch.
+        self.model.reset_optimizers(PipelineSettings(), None)  # It refuses an invalid optimizer early.
         self.shard_pool: ShardPool | None = None
         self.plan: RunPlan
         self.server_trainer: ServerTrainer

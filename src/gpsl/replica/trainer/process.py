@@ -15,7 +15,7 @@ from pathlib import Path
 
 import msgspec
 
-from gpsl.heap import retain_freed_memory
+from gpsl.heap import pause_garbage_collection, retain_freed_memory
 from gpsl.processes import release_process_resources
 from gpsl.replica.messages import trainer_messages as messages
 from gpsl.replica.trainer.cpu.sgemm import load_native_sgemm
@@ -50,7 +50,8 @@ def serve_trainer(config: messages.TrainerConfig, coordinator_socket: socket.soc
     buffers = BufferChannel(config.buffer_descriptor)
     _start_thread("write a reply", lambda: _write_replies(coordinator_socket, buffers, replies, progress))
     has_native_kernel = load_native_sgemm()
-    import torch
+    with pause_garbage_collection():
+        import torch
 
     from gpsl.model.loading import select_device
     from gpsl.replica.trainer.build import describe_build
@@ -67,8 +68,6 @@ def serve_trainer(config: messages.TrainerConfig, coordinator_socket: socket.soc
     replies.put(messages.TrainerStarted(build))
     trainer = Trainer(device, replies.put, Arena(config.arena_descriptor), read_state)
     trainer.build_shard_pool = lambda settings: ShardPool(settings, config, read_state, replies.put)
-    if requests.empty():  # A run's first optimizer would import this, which takes almost as long as `torch`.
-        importlib.import_module("torch._dynamo")
     directory = WorkingDirectory()
     while True:
         if trainer.has_work and requests.empty():
@@ -77,6 +76,9 @@ def serve_trainer(config: messages.TrainerConfig, coordinator_socket: socket.soc
                 trainer.run_next_step()
             continue
         progress.begin_operation("")
+        if requests.empty() and "torch._dynamo" not in sys.modules:  # An optimizer's first step needs it.
+            with pause_garbage_collection():
+                importlib.import_module("torch._dynamo")
         request = requests.get()
         progress.begin_operation(type(request).__name__)
         if builds_model := isinstance(request, messages.Prepare | messages.Initialize):

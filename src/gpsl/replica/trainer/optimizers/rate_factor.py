@@ -63,12 +63,12 @@ def keep_rates_scaled(optimizers: Sequence[Optimizer], factor: float, code_name:
         return [rate * factor for rate in _GET_LAST_LR(scheduler)] if is_scaled else _GET_LAST_LR(scheduler)
 
     with contextlib.ExitStack() as stack:
-        stack.enter_context(replace_method(LRScheduler, "get_last_lr", get_last_lr))
+        stack.enter_context(_replace_method(LRScheduler, "get_last_lr", get_last_lr))
         scheduler_classes = [LRScheduler]
         for scheduler_class in scheduler_classes:
             scheduler_classes += scheduler_class.__subclasses__()
             if "step" in vars(scheduler_class):
-                stack.enter_context(replace_method(scheduler_class, "step", wrap_step(scheduler_class.step)))
+                stack.enter_context(_replace_method(scheduler_class, "step", wrap_step(scheduler_class.step)))
         for optimizer in optimizers:  # A post-hook may undo a pre-hook's change.
             if vars(optimizer).get("_optimizer_step_pre_hooks"):
                 stack.enter_context(optimizer.register_step_pre_hook(check_rates))
@@ -77,7 +77,7 @@ def keep_rates_scaled(optimizers: Sequence[Optimizer], factor: float, code_name:
 
 
 @contextlib.contextmanager
-def replace_method(owner: type, name: str, method: Callable[..., Any]) -> Iterator[None]:
+def _replace_method(owner: type, name: str, method: Callable[..., Any]) -> Iterator[None]:
     original = vars(owner)[name]
     setattr(owner, name, method)
     try:
