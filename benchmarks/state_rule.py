@@ -51,7 +51,9 @@ class CountingTask(gpsl.Task):
 def main() -> None:
     torch.set_num_threads(1)
     for name, config in CONFIGS.items():
-        task: Any = load_task(RunSettings(TrainingSettings(task="benchmarks.state_rule:CountingTask"), task=config))
+        task: Any = load_task(
+            RunSettings(TrainingSettings(task="benchmarks.state_rule:CountingTask"), task=config)
+        )
         model = SplitModel(task, 0, torch.device("cpu"))
         model.reset_optimizers(PipelineSettings(), 1)
         started_at = time.thread_time()

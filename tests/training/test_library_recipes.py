@@ -146,6 +146,26 @@ class TimmTask(UnsplitTask):
         return CosineLRScheduler(optimizer, total_steps, **options)
 
 
+class ResizedBufferLayer(nn.Module):
+    """Like an observer of PyTorch's quantization, it starts with an empty buffer."""
+
+    def __init__(self):
+        super().__init__()
+        self.register_buffer("maximum", torch.empty(0))
+
+    def forward(self, inputs):
+        previous = self.maximum.sum()
+        self.maximum.resize_(inputs.shape[1]).copy_(inputs.detach().amax(0))
+        return inputs + 0.01 * previous
+
+
+class ResizedBufferTask(UnsplitTask):
+    def build_model(self):
+        model = super().build_model()
+        model[2] = ResizedBufferLayer()
+        return model
+
+
 class OtherHalfOptimizerTask(UnsplitTask):
     def build_optimizer(self, parameters):
         return torch.optim.SGD(self.halves[1].parameters(), 0.1)
@@ -206,7 +226,8 @@ def assert_equal_to_plain_loop(task_class, **config):
 
 
 @pytest.mark.parametrize(
-    "task_class", [CompiledTask, CompiledInPlaceTask, WholeModelOptimizerTask, LossParameterTask]
+    "task_class",
+    [CompiledTask, CompiledInPlaceTask, WholeModelOptimizerTask, LossParameterTask, ResizedBufferTask],
 )
 def test_recipe_equals_a_plain_loop_through_restores(task_class):
     assert_equal_to_plain_loop(task_class)

@@ -128,7 +128,8 @@ class WatchedObjects(MutableState):
         super().__init__(type(task))
         self._task, self.transient_names = task, get_transient_names(task)
         self._skipped_names = self.transient_names | _INTERNAL_NAMES
-        self._saved_addresses = set(map(_get_storage_address, filter(is_dense_array, saved_tensors))) - {0}
+        self._saved_tensors = {id(tensor): tensor for tensor in filter(is_dense_array, saved_tensors)}
+        self._saved_addresses = set(map(_get_storage_address, self._saved_tensors.values())) - {0}
         self._earlier_digests = {id(x.owner): x for x in earlier.digests} if earlier else {}
         self.digests: list[DigestHolder] = []
         self.unreadable_paths: list[str] = []
@@ -364,7 +365,9 @@ class WatchedObjects(MutableState):
                 yield f"{path}.<hooks>", tuple(hooks.values()) if hooks else None
             if type(value) is torch.nn.Parameter:
                 yield from self._add_mapping(MappingHolder(vars(value), f"{path}.__dict__", instance=value))
-        if not is_dense_array(value) or _get_storage_address(value) in self._saved_addresses:
+        if not is_dense_array(value) or id(value) in self._saved_tensors:  # An empty one has no address.
+            return
+        if _get_storage_address(value) in self._saved_addresses:
             return
         if value.nbytes <= self._max_array_bytes:
             self.holders.append(ArrayHolder(value, path))
