@@ -32,7 +32,8 @@ class Leader:
             accepted_unreadable_counts={},
             max_sample_counts={0: 1000},
             void_positions={0: []},
-            window_count=0,
+            step_count=0,
+            has_grouped_commits=False,
             epoch=SimpleNamespace(index=0),
         )
         self.run.settings.cluster.departure_timeout_s = 86_400.0
@@ -45,7 +46,7 @@ class Leader:
 
     def report_burst(self, window_index, start, stop, is_scattered=False):
         """Return whether those samples of client 0 may be dropped."""
-        window = Mock(spec_set=["spec", "state"])
+        window = Mock(spec_set=["spec", "state", "last_step"], last_step=window_index + 1)
         window.spec = SimpleNamespace(window=window_index)
         burst = wire.RowFailure(
             0, "OSError", stop - start, burst_ranges=[] if is_scattered else [(start, stop)]

@@ -161,7 +161,7 @@ class RecordTimers(BaseCommand, frozen=True, tag="RecordTimers"):
     excluded_load_s: dict[int, float] = {}
     """The load time that has not counted as waiting since the client's last reply."""
     outages: list[tuple[int, int, float]] = []
-    """The client, the window and the duration so far of each burst of unreadable samples."""
+    """The client, the window's last step and the duration so far of each burst of unreadable samples."""
     guarded_clients: list[int] = []
     """Outside the run's hours, those that have timed out and whose departure the drop guard holds."""
     blocked_clients: list[int] = []

@@ -135,8 +135,8 @@ class SampleReports:
         self._membership = membership
         self._held: dict[tuple[int, int], _HeldReport] = {}
         """By client and window."""
-        self._suspended_outages_s = {(c, window): duration_s for c, window, duration_s in run.timers.outages}
-        """The `outage_duration_s` of the reports of discarded attempts."""
+        self._suspended_outages_s = {(c, step): duration_s for c, step, duration_s in run.timers.outages}
+        """The `outage_duration_s` of discarded attempts, by client and the last step of the window."""
         self._retry_times: dict[int, float] = {}
         self._mismatch_counts: Counter[tuple[int, int]] = Counter()
         """By client and the count of committed windows."""
@@ -167,14 +167,15 @@ class SampleReports:
         return any(held.awaits_evaluation for held in self._held.values())
 
     def discard_attempt(self) -> None:
-        self._suspended_outages_s = {(c, window): duration_s for c, window, duration_s in self.list_outages()}
+        self._suspended_outages_s = {(c, step): duration_s for c, step, duration_s in self.list_outages()}
         self.errors, self._head_error, self._held, self._retry_times = {}, None, {}, {}
 
     def list_outages(self) -> list[tuple[int, int, float]]:
-        """Return the client, the uncommitted window and the duration of each."""
-        held_s = {key: held.outage_duration_s for key, held in self._held.items() if held.is_outage}
+        """Return the client, the last step of the uncommitted window and the duration of each."""
+        outages = ((client, held) for (client, _), held in self._held.items() if held.is_outage)
+        held_s = {(client, held.window.last_step): held.outage_duration_s for client, held in outages}
         durations = sorted((self._suspended_outages_s | held_s).items())
-        return [(c, window, time_s) for (c, window), time_s in durations if window >= self._run.window_count]
+        return [(c, step, time_s) for (c, step), time_s in durations if step > self._run.step_count]
 
     def get_retrying_clients(self) -> set[int]:
         """Return those whose unreadable samples wait for a timeout, or for their next report."""
@@ -327,7 +328,7 @@ class SampleReports:
             if (
                 run.epoch
                 and run.epoch.sampler.is_active[client]
-                and window.spec.window >= run.window_count  # Or else a repeated request has read the sample.
+                and window.last_step > run.step_count  # Or else a repeated request has read the sample.
                 and window.needs_sample(client, position)
                 and not run.epoch.sampler.is_unreadable(client, position)
             ):
@@ -425,6 +426,10 @@ class SampleReports:
             gap_s = min(now - earlier.reported_at, 2 * self._retry_interval_s)
             held.outage_duration_s = earlier.outage_duration_s + gap_s
         elif is_outage:
-            held.outage_duration_s = self._suspended_outages_s.pop((client, window.spec.window), 0.0)
+            key = client, window.last_step
+            if self._run.has_grouped_commits:  # The windows of each attempt end at other steps.
+                keys = (k for k in self._suspended_outages_s if k[0] == client)
+                key = min((k for k in keys if k[1] > window.spec.completed_steps), default=key)
+            held.outage_duration_s = self._suspended_outages_s.pop(key, 0.0)
         self._held[client, window.spec.window] = held
         return held

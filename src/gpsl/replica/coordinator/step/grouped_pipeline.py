@@ -70,6 +70,10 @@ class GroupedPipeline(Pipeline):
     def is_updating(self) -> bool:
         return False
 
+    def suspend_windows(self, first_window: int) -> None:
+        """A revision that does not start at an open window starts at the last commit, so none may follow."""
+        super().suspend_windows(first_window if first_window in self.windows else -1)
+
     def repeat_training(self) -> None:
         for window in list(self.windows.values()):
             self._close_window(window)

@@ -66,6 +66,10 @@ class Window:
         return self._state
 
     @property
+    def last_step(self) -> int:
+        return self.spec.completed_steps + self.step_count
+
+    @property
     def first_row(self) -> int:
         """The number of the run's rows that train before this window."""
         return self.spec.completed_steps * (len(self.selection.clients) // self.step_count)
