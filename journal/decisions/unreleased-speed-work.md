@@ -48,7 +48,7 @@ A replica that votes before it has the old log departs from the recovery rule. E
 | Two stalls of 76 and 88 s after client restarts | **Open**, [not reproduced](../bugs/restarted-clients-stall-under-load.md) |
 | With prefetch, the plan starts stalls too late, omits short ones while the store is empty, keeps the trainer's contended rate, and ignores leader faults. Its bound can exceed a real run. | **Open.** These change the timing model, and its forecasts were not measured again. The omitted stalls have an `xfail` test in tests/known_issues/test_review_leads.py. |
 | With a store and trainable client layers, hours that never overlap pause the run instead of refusing its start | **Open.** The pause names the cause within seconds. |
-| A failover takes minutes while one of three replicas refills an empty disk | **Open.** The branch's backfill departs from the recovery rule. |
+| A failover takes minutes while one of three replicas refills an empty disk | [Fixed](log-backfill.md) |
 | A failover with a large store takes 6 to 25 s, because the follower without the rows can win | **Open**, speed |
 | The backup's reads delay pings, so the pacer throttles uploads to a third on a fast link | **Open**, speed |
 | With the pacer and saturated gateways, training waited up to 8 s for rows | **Open**, speed. The branch had no fix either. |
