@@ -25,7 +25,7 @@ figures can be out of date. The [manual](../docs/README.md) describes the presen
 
 - [Processes, the ledger and attempts](decisions/architecture.md). **Partly superseded** (the path of tensors) by [data-plane](decisions/data-plane.md).
 - [Fast failover without spurious elections](decisions/consensus-elections.md)
-- [Catching up when the blobs are already collected](decisions/consensus-blobs-and-catch-up.md)
+- [Catching up when the blobs are already collected](decisions/consensus-blobs-and-catch-up.md). **Partly superseded** (retained blobs, and who counts) by [blob-streaming](decisions/blob-streaming.md).
 - [Repairing a log without discarding intact records](decisions/log-repair.md)
 - [Changing the replicas](decisions/replica-change.md)
 - [A leader that cannot work](decisions/leader-liveness.md)
@@ -33,6 +33,8 @@ figures can be out of date. The [manual](../docs/README.md) describes the presen
 - [The latency of one commit: a third less, and still above 3 ms](decisions/commit-latency.md)
 - [Committing a large state at every step](decisions/large-state-commit.md). **Partly superseded** (one blob and its prefix) by [state-parts](decisions/state-parts.md).
 - [A state is an index and content-addressed parts](decisions/state-parts.md)
+- [Streaming a state, and relaying it through all followers](decisions/blob-streaming.md)
+- [A wiped replica votes before it has the old log](decisions/log-backfill.md)
 - [A client skips missed commits with a Merkle proof](decisions/long-runs.md)
 
 ## Staleness and the client-side update

@@ -9,6 +9,8 @@ and lets a recovery end before the blobs have arrived. The rules:
 - The follower counts only once the summary is durable. The skipped range is part of its checkpoint.
 - Until its log is complete, it is no holder in the first rule, and does not count toward a change of the
   replicas. Its application cannot replay beyond the range's start.
+
+See journal/decisions/log-backfill.md.
 """
 
 import logging
