@@ -4,8 +4,7 @@ Each directory here is named after a released commit, and holds a workload and t
 wrote at that commit, without its logs and bundles. Add one whenever a release changes a stored format.
 In a directory with the suffix `-unfinished`, the simulation was killed in mid-run, and `continued/` holds the
 result with which that release finished a copy of it, with `GPSL_TEST_REPAIRED_SAMPLES` set: this release
-substitutes an unreadable sample. Without `continued/`, the current schedule decides the result.
-`current-model.safetensors` holds the final weights of this release, where its update differs on purpose.
+substitutes an unreadable sample. A run from before 0.6.0 does not continue, so it needs no such result.
 """
 
 import json
@@ -127,19 +126,26 @@ def test_unfinished_run_continues_as_its_release_would(release, tmp_path, monkey
     torch.testing.assert_close(result.weights, expected_weights, rtol=0, atol=1e-3)
 
 
+def apply_entries(state, entries):
+    for entry in entries[state.applied_index :]:
+        state.applied_index = entry.index
+        if entry.payload:
+            state.apply_command(decode_record(entry.payload).command, entry.payload)
+    return state
+
+
 @pytest.mark.parametrize("release", OBSOLETE_RUNS, ids=lambda path: path.name)
 def test_unfinished_run_from_before_0_6_0_replays_audits_and_exports(release, tmp_path):
     shutil.copytree(release, tmp_path, dirs_exist_ok=True)
     output = tmp_path / "output"
-    files, state = ReplicaFiles(output / "replicas" / "0"), ClusterState()
+    files = ReplicaFiles(output / "replicas" / "0")
     entries = list(read_entries(files.consensus_directory, 1))
-    for entry in entries:
-        state.applied_index = entry.index
-        if entry.payload:
-            state.apply_command(decode_record(entry.payload).command, entry.payload)
-    assert read_state_dicts(memoryview(read_blob(files.consensus_directory, state.run.state_digest)))
-    with pytest.raises(GpslError, match="--initial-weights"):
-        plan_continuation(state.run, ContinueRun(bytes(16), 9, None, None))
+    replayed, restored = (apply_entries(state, entries).run for state in (ClusterState(), files.load_state()))
+    assert (restored.step_count, restored.state_digest) == (replayed.step_count, replayed.state_digest)
+    assert all(read_state_dicts(memoryview(read_blob(files.consensus_directory, restored.state_digest))))
+    for run in (replayed, restored):
+        with pytest.raises(GpslError, match="--initial-weights"):
+            plan_continuation(run, ContinueRun(bytes(16), 9, None, None))
     write_ledger(output / "ledger", entries)
     result = audit_run(output / "ledger", output / "records")
     failed_promises = [verdict.promise for verdict in result.verdicts if verdict.status == "failed"]

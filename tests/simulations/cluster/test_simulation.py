@@ -180,8 +180,7 @@ def test_storage_faults_detect_a_planted_bug(plant_bug, message, monkeypatch):
 
 @pytest.mark.parametrize("seed", [111002017, 111003119, 111010398])
 def test_rare_fault_sequences_break_no_promise(seed):
-    coverage = run_seed(seed).coverage
-    assert coverage["entries: CommitWindow"] or coverage["entries: StopRun"]
+    assert run_seed(seed).coverage["entries: CommitWindow"]
 
 
 def test_run_that_is_stopped_after_a_revocation_breaks_no_promise():
