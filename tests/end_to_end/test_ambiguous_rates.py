@@ -37,8 +37,8 @@ def test_entry_beside_an_assigned_rate_pauses_until_the_operator_chooses(cluster
     cluster.call_leader(api.ResumeRun())
     run = cluster.wait_until(lambda status: status.run.error).run
     assert run.committed_steps == 5 and "cluster.assigned_rates=keep" in run.error
-    cluster.call_leader(api.ChangeSettings({"assigned_rates": "keep"}))
+    cluster.call_leader(api.ChangeSettings({"assigned_rates": "discard"}))
     cluster.resume_run()
     result, task = cluster.finish_run(), build_task(config)
     rates = list_rates(task, first_total_steps)[:5] + list_rates(task, total_steps)[5:]
-    assert_equals_plain_training(result, task, rates[:2] + [rate / 4 for rate in rates[2:]])
+    assert_equals_plain_training(result, task, [*rates[:2], *(rate / 4 for rate in rates[2:5]), *rates[5:]])
