@@ -38,12 +38,12 @@ Each Task got the clients' checks, the leader's check, and two windows around a 
 | Tasks | Accepted | Refused |
 | --- | --- | --- |
 | The README, the synthetic Task and the Fashion-MNIST example (on random images) | 3 of 3 | |
-| `benchmarks/` | 24 of 26 classes | Both X-ray stand-ins: a client-side `functools.cache`. Tasks that need downloaded weights or clinic images were not run. |
+| `benchmarks/` | 23 of 25 classes | Both X-ray stand-ins: a client-side `functools.cache`. Tasks that need downloaded weights or clinic images were not run. |
 | timm: ResNet, ConvNeXt, EfficientNet, ViT, EVA, Swin, TinyViT, layer decay, schedulers, `ModelEmaV3`, Lookahead, Mixup | 12 of 12 | |
 | torchvision, torchmetrics, a Hugging Face ViT, `weight_norm`, Kornia's filters | 5 of 5 | |
 | Kornia's augmentations in either half, and MONAI's transforms in the Task | 4 of 4 | At first, all four. The survey had installed those libraries outside `site-packages`, so they counted as the Task's code. Kornia's private objects on the server and MONAI's last draw also needed their exemptions. |
 
-Of the reproductions of earlier bugs, 55 on training, Tasks and validation ran. The others were only searched for assignments, which are server-side counters or new attributes.
+Of the reproductions of earlier bugs, about 50 on training, Tasks and validation ran. The others were only searched for assignments, which are server-side counters or new attributes.
 
 | Reproduction | Result |
 | --- | --- |
@@ -89,3 +89,4 @@ My guess that the analyses took this time was wrong: deleting them changed nothi
 - An extension's object without a pickle cannot count as constant. Twelve tests then got other weights after a failover, so it needs a declaration.
 - An evaluation's instance can reach the training instance through a global list, and its reset undid trained weights. No instance records another's weights.
 - A counter at the top of an unsplit model's `forward` also runs on the clients. It is the server half's state, so the leader's trace of the code before the cut checks it, and a use before the cut now pauses the run at that step instead of being refused at the start.
+  An independent, model-run review showed that this was not enough: a client counts its own passes, so it reached the threshold first. Clients now reset those attributes before each pass.

@@ -124,7 +124,14 @@ class WeightedTask(BaseTask):
     def get_sample_ids(self, dataset):
         {get_sample_ids}
 """
-LOCATIONS = ["self.mean", "self.config['mean']", "type(self).class_mean", "MEAN", "self.statistics.mean"]
+LOCATIONS = [
+    "self.mean",
+    "self.config['mean']",
+    "type(self).class_mean",
+    "MEAN",
+    "self.statistics.mean",
+    "lazy_values.MEAN",
+]
 CHANGES = [
     # The initial value, and a statement that changes it.
     ("None", "X = torch.ones(2)"),

@@ -110,3 +110,25 @@ def test_wrapped_half_is_checked():
 
 def test_detached_activations_are_accepted_with_weight_decay():
     check_model(Detached, decay=0.1)
+
+
+class CountingClient(Plain):
+    def __init__(self, is_buffer):
+        super().__init__()
+        if is_buffer:
+            self.register_buffer("step", torch.tensor(0), persistent=False)
+        else:
+            self.step = 0
+
+    def forward(self, inputs):
+        self.step += 1
+        return super().forward(inputs * 2 if self.step > 8 else inputs)
+
+
+@pytest.mark.parametrize("is_buffer", [False, True])
+def test_counter_around_the_cut_does_not_count_the_passes_of_a_client(monkeypatch, is_buffer):
+    monkeypatch.setitem(MODEL_CLASSES, "checked", lambda: CountingClient(is_buffer))
+    settings = RunSettings(TrainingSettings(4, task=TASK_NAME), task={"model": "checked"})
+    engine, inputs = ClientEngine(settings, torch.device("cpu")), torch.randn(2, FEATURES)
+    outputs = {bytes(engine.run_forward(engine._initial_weights, inputs, (0, 0, 0))) for _ in range(20)}
+    assert len(outputs) == 1

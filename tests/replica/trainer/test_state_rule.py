@@ -7,6 +7,7 @@ import fractions
 import functools
 import hashlib
 import importlib
+import io
 import itertools
 import logging
 import queue
@@ -248,6 +249,7 @@ GLOBAL_CASES = {
 REFUSED_CASES = {
     **RESETTABLE_CASES,
     "tensor_of_an_optimizer": (lambda: torch.optim.Adam([torch.zeros(())]), step_optimizer),
+    "memory_file": (lambda: io.BytesIO(bytes(range(99))), lambda task: task.value.read(1)[0]),
     "address": (dict, lambda task: task.value.setdefault(id(task), 1)),
     "structure_sequence": (int, assign_value(lambda _: torch.ones(2).max(0))),
     "new_view": (lambda: None, create_view),

@@ -4,8 +4,8 @@ There are two exceptions. `Task.transient_attributes` are reset before each pass
 the Task's author cannot edit, may keep a cache or a scratch value in its attributes, if a pass leaves the
 same values and outputs after another pass as on a new module.
 
-After `split_model`, the attributes of the modules that contain the cut are the server half's state. The
-leader refuses a step in which they change what the code before the cut does.
+After `split_model`, the attributes of the modules that contain the cut are the server half's state: see
+`cut_state.py`.
 """
 
 import contextlib
@@ -19,7 +19,7 @@ from torch.utils._pytree import tree_leaves
 
 from gpsl.client.checks.partition_check import has_other_outputs
 from gpsl.client.checks.probe_model import ProbeModel
-from gpsl.model.splitting.model_part import list_model_parts
+from gpsl.client.passes.cut_state import is_around_cut
 from gpsl.model.splitting.placeholders import METADATA_NAMES, get_function_name
 from gpsl.model.state.digests import compute_digest
 from gpsl.model.state.mutable_state import Change
@@ -104,7 +104,7 @@ def _check_passes(probe: ProbeModel, run_pass: _RunPass) -> None:
         except Exception:  # The step that uses such a sample reports it.
             return
         changes = _list_library_changes(probe)
-        compared = (x for x in changes if not _is_around_cut(x, probe))
+        compared = (x for x in changes if not is_around_cut(x, probe.built_objects, probe.model.module))
         results.append((outputs, {change.path: compute_digest([change.after]) for change in compared}))
     (expected, expected_digests), (actual, digests) = results
     if changes and (has_other_outputs(expected, actual) or digests != expected_digests):
@@ -122,20 +122,13 @@ def _list_library_changes(probe: ProbeModel) -> list[Change]:
         _refuse_stored_loss(change, task_names)
         if objects.is_exempt(change) or is_equal_replacement(change):
             continue
-        is_allowed = _is_library_value(change, objects) or _is_around_cut(change, probe)
+        is_allowed = _is_library_value(change, objects) or is_around_cut(change, objects, probe.model.module)
         (changes if is_allowed else refused_changes).append(change)
     if refused_changes:
         raise _build_state_error(refused_changes)
     for change in objects.list_transient_changes():
         _refuse_stored_loss(change, task_names)
     return changes
-
-
-def _is_around_cut(change: Change, probe: ProbeModel) -> bool:
-    parts = list_model_parts(probe.model.module).values()
-    ancestor_ids = {id(module) for part in parts for module in part.cut.list_ancestors().values()}
-    owner_ids = {id(holder.instance) for holder, _ in probe.built_objects.list_attributes(change)}
-    return bool(owner_ids) and owner_ids <= ancestor_ids
 
 
 def _is_library_value(change: Change, objects: WatchedObjects) -> bool:

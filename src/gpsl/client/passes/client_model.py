@@ -5,6 +5,7 @@ from typing import Any
 import torch
 from torch.utils._pytree import tree_map_only
 
+from gpsl.client.passes.cut_state import CutState
 from gpsl.client.passes.pass_cache import ChunkKey
 from gpsl.client.passes.row_selection import has_row_count, select_rows
 from gpsl.errors import TaskError
@@ -27,6 +28,8 @@ class ClientModel:
         self.generators = PrivateGenerators(self.module)
         self.duplicates_single_row = False
         """Set for a model that needs two rows, as one that calls `squeeze()` does."""
+        self.cut_state: CutState | None = None
+        """Set for the instance that serves. The checks must see what a pass leaves."""
         self._transient_objects = self.record_objects() if task.transient_attributes else None
 
     def record_objects(self) -> WatchedObjects:
@@ -41,6 +44,8 @@ class ClientModel:
     def run_loaded_pass(self, inputs: Any, key: ChunkKey | None) -> torch.Tensor:
         if self.duplicates_single_row and has_row_count(inputs, 1):
             return self.run_loaded_pass(select_rows(inputs, 1, [0, 0]), key)[:1]
+        if self.cut_state:
+            self.cut_state.reset_attributes()
         if self._transient_objects:
             self._transient_objects.reset_transient_attributes()
         if key:

@@ -17,6 +17,7 @@ from gpsl.client.checks.model_checker import ModelChecker
 from gpsl.client.checks.server_values import ServerValueGuard
 from gpsl.client.checks.split_check import check_split_model
 from gpsl.client.passes.client_model import ClientModel
+from gpsl.client.passes.cut_state import CutState
 from gpsl.client.passes.pass_cache import ChunkKey, PassCache, RetainedGraph, count_input_bytes
 from gpsl.client.passes.pure_layers import has_only_pure_layers
 from gpsl.client.policy import ClientPolicy
@@ -133,6 +134,8 @@ class ClientEngine:
         self._committed_window_count = 0
         self._half = half = ClientModel(self.task, device)
         self._model, self._parameters, self._codec = half.module, half.parameters, half.codec
+        if list_model_parts(self._model):
+            half.cut_state = CutState(self.task, self._model)
         self._initial_weights = half.initial_weights
         self.server_values = ServerValueGuard(self.task, self._model)
         self._builder_directory = RestoringDirectory()

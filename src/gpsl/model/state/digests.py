@@ -112,6 +112,8 @@ class _DigestPickler(pickle.Pickler):
 
 def _read_input_position(file: io.IOBase) -> int | None:
     """A writable file is a log. `tell` raises during the iteration of a text file."""
+    if isinstance(file, io.BytesIO | io.StringIO) and not file.closed:
+        return len(file.getvalue()) - file.tell()  # That of a log stays 0.
     if file.closed or file.writable() or not file.seekable():
         return None
     try:

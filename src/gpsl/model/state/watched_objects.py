@@ -87,7 +87,8 @@ class DigestHolder(Holder):
         return compute_digest(self.owner)
 
     def list_changes(self) -> list[Change]:
-        return [] if self.content == self.read_content() else [Change(self, None, self.content, MISSING)]
+        content = self.read_content()
+        return [] if self.content == content else [Change(self, None, self.content, content)]
 
     def clear_cache(self) -> None:
         """Empty a `functools.cache`, so that a refused step changes it again when it is repeated."""
@@ -233,6 +234,15 @@ class WatchedObjects(MutableState):
         for holder in {change.holder for change in self.list_changes()}:
             if not isinstance(holder, LargeArrayHolder):
                 holder.content = holder.read_content()
+        self._classify_holders()
+
+    @contextlib.contextmanager
+    def enclose_import(self) -> Iterator[None]:
+        """Watch a module of the Task from its import on, if the watched code names it."""
+        with super().enclose_import():
+            yield
+        names = {name for holder in self._named_globals.values() for name in holder.names or ()}
+        self.add_roots({name: sys.modules[name] for name in sorted(names & sys.modules.keys())})
         self._classify_holders()
 
     def clear_changed_caches(self) -> None:
