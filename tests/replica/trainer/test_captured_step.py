@@ -269,7 +269,9 @@ def train_model(monkeypatch, is_captured, build_model, change=None, build_optimi
         wrap_optimizer_step=contextlib.nullcontext,
     )
     task = types.SimpleNamespace(compute_loss=functional.cross_entropy, transform_batch=None)
-    split_model = types.SimpleNamespace(client=server, server=server, task=task, state=mock.Mock())
+    split_model = types.SimpleNamespace(
+        client=server, server=server, task=task, state=mock.Mock(), seed_private_generators=None
+    )
     trainer = ServerTrainer(split_model, TrainingSettings(BATCH_SIZE), LAYOUT, torch.device("cpu"))
     batches = [
         (torch.randn(BATCH_SIZE, WIDTH), torch.randint(CLASSES, (BATCH_SIZE,))) for _ in range(STEP_COUNT)

@@ -35,6 +35,7 @@ def train_window(activation_dtype, gradient_dtype, channels_last):
         client=server,
         server=server,
         state=mock.Mock(),
+        seed_private_generators=None,
         task=SimpleNamespace(compute_loss=nn.functional.cross_entropy, transform_batch=None),
     )
     layout = Layout(RowType(activation_dtype, SHAPE), RowType("int64", ()), "float32", gradient_dtype)
