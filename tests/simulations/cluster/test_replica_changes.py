@@ -22,7 +22,11 @@ OTHER_BUILD = replace(BUILD, cpu_class="x86_64 AVX512")
 
 
 def test_changes_under_random_faults_break_no_promise():
-    coverage = sum((run_change_seed(seed).coverage for seed in range(12)), Counter())
+    """One seed in six adds a replica, so further seeds run until every kind of change has occurred."""
+    coverage = Counter()
+    for seed in range(48):
+        if seed < 12 or not all(coverage[kind] for kind in CHANGE_KINDS):
+            coverage += run_change_seed(seed).coverage
     assert [kind for kind in CHANGE_KINDS if not coverage[kind]] == []
 
 
