@@ -117,6 +117,9 @@ def build_scheduler(optimizer, total_steps, name, change):
             return
         if change == "plateau":
             plateau.step(1.0)
+        elif change == "last step":
+            if scheduler.last_epoch == STEP_COUNT - 1:
+                group["lr"] /= 4
         elif change == "minimum":
             group["lr"] = max(group["lr"], 0.02)
         elif change == "base rate" and is_lowered:
@@ -243,3 +246,9 @@ def test_changes_that_release_0_6_0_has_recorded_count_as_assigned_rates():
     run = train_run("constant", "twice")
     replace_recorded_changes(run, {"rate_changes": {"lr 0": [(2, 0.5, 0.0, True, 2, 6)]}})
     assert_refused_until_chosen(run, "keep")
+
+
+def test_reduction_of_a_rate_of_zero_counts_as_an_assignment():
+    run = train_run("linear", "last step")
+    with pytest.raises(TrainerFailedError, match="has set a rate"):
+        assert_rates_of_a_longer_run(run, change_horizon(run, 2 * STEP_COUNT))

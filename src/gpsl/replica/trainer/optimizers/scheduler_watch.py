@@ -21,11 +21,16 @@ class SchedulerWatch:
 
     def record_rates(self) -> None:
         self._expected_rates = self._read_rates()
+        groups = self._optimizer.param_groups if self._expected_rates and self._optimizer else []
+        self._zero_rates = [(index, x["lr"]) for index, x in enumerate(groups) if x.get("lr") == 0]
 
     def _check_rates(self) -> None:
         """The Task may have added a parameter group, which has no expected rate."""
         for expected, rates in zip(self._expected_rates, self._read_rates(), strict=False):
             self.has_assigned_rate |= expected != rates[: len(expected)]
+        for index, rate in self._zero_rates:  # A reduction of 0 changes only the number's identity.
+            assert self._optimizer
+            self.has_assigned_rate |= self._optimizer.param_groups[index]["lr"] is not rate
 
     @contextlib.contextmanager
     def enclose_scheduler_steps(self) -> Iterator[None]:
