@@ -85,6 +85,7 @@ My guess that the analyses took this time was wrong: deleting them changed nothi
 ## Wrong guesses
 
 - Equal start addresses do not find shared memory: a row of a new table starts elsewhere. The check compares byte ranges.
+- `Task.pipeline` is an attribute like any other, so the reset before new schedulers undid it, and a continued run lost its schedule. Only two slow tests found that.
 - A hook's id is no part of a stable path. Paths use the index of a key that is not a string.
 - An extension's object without a pickle cannot count as constant. Twelve tests then got other weights after a failover, so it needs a declaration.
 - An evaluation's instance can reach the training instance through a global list, and its reset undid trained weights. No instance records another's weights.

@@ -9,7 +9,7 @@ from torch.optim import lr_scheduler
 
 from gpsl.model.state.codec import Snapshot, decode_state
 from gpsl.replica.messages import trainer_messages as messages
-from gpsl.settings import RateChange
+from gpsl.settings import PipelineSettings, RateChange
 from tests.replica.trainer.test_trainer import DIGEST, STEP_COUNT, SplitRun, TrainerFailedError, fail_over
 from tests.training.tasks import ConfigurableTask
 
@@ -252,3 +252,11 @@ def test_reduction_of_a_rate_of_zero_counts_as_an_assignment():
     run = train_run("linear", "last step")
     with pytest.raises(TrainerFailedError, match="has set a rate"):
         assert_rates_of_a_longer_run(run, change_horizon(run, 2 * STEP_COUNT))
+
+
+def test_new_schedulers_keep_the_pipeline_of_the_run():
+    run = SplitRun({"scheduler": "cosine"}, pipeline := PipelineSettings(3, 2))
+    run.train_window(run.batches[:3])
+    run.send_request(messages.Restore(run.attempt, change_horizon(run, 2 * STEP_COUNT), DIGEST))
+    model = run.trainer._engine.model
+    assert model.task.pipeline == pipeline and model.is_pipelined

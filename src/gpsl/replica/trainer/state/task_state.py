@@ -155,7 +155,10 @@ class TaskState:
         """Return to the values that the models' builders have left, except those of `list_changed_arrays`."""
         self._objects.reset_transient_attributes()
         self._built.reset_transient_attributes()
+        pipeline = self._task.pipeline  # gpsl sets it after the models' builders.
         self._built.undo_changes()
+        if self._task.pipeline is not pipeline:
+            self._task.pipeline = pipeline
 
     def list_changed_arrays(self) -> list[str]:
         """Return the paths of the changed arrays that are too large for `reset_values`."""
