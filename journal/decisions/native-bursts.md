@@ -64,3 +64,34 @@ Helpers therefore read a streamed copy of the weights, and stream their sums bac
 | Dividing each product among 2, 4 or 8 threads | The step went from 494 to 451, 549 and 671 µs, because the activations cross between cores. |
 | Prefetching the shared lines for writing | 353 → 346 µs |
 | The first version on Zen 3 | No burst was native. With AVX2, PyTorch sums 14 columns as vectors, which had no instruction. The log-softmax now follows that order for up to 32 columns. |
+
+## Where the time goes, before and after
+
+e5df9183 → 6fd8047a, in turn on 32 idle Zen 3 cores, by the [same method](where-the-time-goes.md#method), on seeds that tuned nothing. Every finished run passed its audit, with a staleness of 23,432 steps.
+With seed 22002, 0.6.0 [abandoned its trial](../bugs/trial-abandons-the-reference.md) and was stopped when it estimated 8 hours, so that column has only the later commit.
+
+| | Seed 22001 | 22002 | 22003 |
+| --- | --- | --- | --- |
+| **Training**, after 11 to 15 s of start-up | **151.7 → 135.4 s** | **122.8 s** | **131.4 → 119.1 s** |
+| Speed | 1.12 | | 1.10 |
+| Limit: round trips and stalls, modelled. It exceeds the trainer's. | 97.2 s | 93.6 s | 88.5 s |
+| Time over the limit | 1.6 → 1.4 | 1.3 | 1.5 → 1.3 |
+| Forward phase of the median window: half of the clients, 90%, the last | 0.16, 0.22, 1.49 → 0.17, 0.23, 1.52 s | 0.19, 0.26, 1.64 s | 0.16, 0.23, 1.18 → 0.20, 0.29, 1.20 s |
+| Backward phase, likewise | 0.10, 0.13, 1.45 → 0.09, 0.13, 1.36 s | 0.09, 0.13, 1.52 s | 0.09, 0.12, 1.73 → 0.09, 0.12, 1.47 s |
+| The longest phase | 28.4 → 28.4 s | 19.7 s | 20.5 → 20.0 s |
+| One forward request: median, slowest 1% | 0.16, 0.52 → 0.17, 0.64 s | 0.18, 0.63 s | 0.16, 0.49 → 0.19, 0.63 s |
+| The leader's time: the trainer computes | **75.8 → 51.9 s** | 42.1 s | **62.7 → 43.5 s** |
+| It waits for the first 90% of the replies | 4.9 → 8.7 s | 8.0 s | 5.1 → 6.7 s |
+| It waits for a seal or a key | 0.5 → 1.3 s | 4.2 s | 0.4 → 0.7 s |
+| It waits for the last 10% | 70.4 → 73.4 s | 67.4 s | 61.1 → 66.8 s |
+| Commits, and nothing in flight | 0.1 → 0.1 s | 1.1 s | 2.0 → 1.3 s |
+| Disk: all syncs of the busiest process | 0.7 → 0.7 s | 0.6 s | 0.5 → 0.6 s |
+| Cores in use: clients; gateways; trainers | 4.7; 0.8; 0.5 → 5.2; 0.8; 0.6 | 5.0; 0.8; 0.6 | 4.9; 0.7; 0.5 → 5.5; 0.8; 0.6 |
+| CPU seconds, with the audit | 1,247 → 1,215 | 1,102 | 1,103 → 1,149 |
+| Share of the tails whose last client was in an injected stall | 100% | 100% | 100% |
+
+**The aim of 1.3 is missed.** The trainer is 1.45 times as fast, and a third of the time that it saves turns into waiting.
+What stands in the way is the wait for stalled clients, which is now 54 to 56% of the epoch. With a free trainer, a seed takes at least its limit above.
+
+Tiles were not measured by themselves in a whole epoch, nor on Zen 3. On Intel processors, which do not use the native library, only the longer bursts apply.
+The next gain needs fewer rounds, which is another trial with other limits, or four tiles at B = 256, which needs another order of summation than that of stored sealed windows.

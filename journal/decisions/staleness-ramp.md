@@ -61,6 +61,7 @@ rounds, a tenth of their time, for the chance. The synthetic task itself fails a
 
 The sign-dependent inertia, with the velocity dropped on a reversal, brings the reference to −0.19 ± 0.12 in 13 rounds. Eleven rounds with an inertia of 0.8 lose 3.6. But the drift at the verdict is then 0.3 to 0.4,
 as for the Tasks that must fail, so the trial keeps 16 rounds and no inertia. After the basis moved behind the step, about 400 random Tasks ran the trial again: 16 passed, and the worst of them lost 0.43.
+That change also [moved the reference's drift to its limit](../bugs/trial-abandons-the-reference.md).
 
 **More samples failed the trial.** With 300 million at B = 2,048, the reference's drift was 0.77 against a limit of 0.38, although its accuracy was fine: the drift is relative to the noise,
 which is ten times smaller. With 1.5 times the rounds the last drift is 0.10 against 0.06, and with 2.2 times 0.02. At 90 million it is 0.16, 0.08 and 0.02 with 1, 1.3 and 1.7 times.
