@@ -33,6 +33,21 @@ With one blob at a time to whichever follower is idle, a slow follower takes few
 **The relay's cost.** A follower uses the same CPU time as before, and the leader 35 to 60% less. But a blob that a slow or dead follower has taken costs a timeout of 0.4 s, and is then sent again.
 With links between the followers of a fortieth of the leader's rate, the simulation bounds a commit at 2.5 times a direct one. And the last blob's second hop adds 0.3 s at 1.2 Gbit/s on five replicas.
 
+## On an idle host
+
+32 cores and one disk for all replicas. The ranges are of three alternated runs.
+
+| | Limit | 0.6.0 | Now |
+| --- | --- | --- | --- |
+| 1 GB, 5 replicas, uplinks of 4 Gbit/s and streams of 2: commit | 2.1 s | 8.1 to 8.6 | 3.5 to 3.8 |
+| The same: from a kill to the next state's commit | 2.1 s | 6.2 to 7.0 | 4.5 to 6.2 |
+| The same: a follower's peak memory; the longest pause of an event loop | | 1,250 MB; 0.18 s | 460 MB; 0.13 s |
+| 300 MB, 3 replicas, no limit: commit | 0.2 to 0.3 s, the disk | 0.80 to 1.76 | 0.78 to 0.93 |
+| 10 kB, 3 replicas: commit | | 2.0 to 2.2 ms | 2.0 to 2.4 |
+
+**Above about 3 Gbit/s, the commit is not within twice its limit.** A follower takes 4 s of CPU time for each GB, and an earlier profile had over half of that in its event loop: TLS, copies and waking other threads.
+TLS on several threads is the next step. One run with 4 GB did not end within the 70 s that it was given, so that size has no figure.
+
 ## What each change gained
 
 300 MB on three replicas without a limit, one run each, on the busy host:

@@ -27,6 +27,7 @@ The earlier check, that the cluster converges in the end, would have needed a fu
 `python -m benchmarks.long_run --steps 500000`, one run each on a busy host: a wiped replica votes 1.8 s after its start, against 24.0 s. A failover right then took 0.8 s.
 
 The simulation's `run_backfill_seed` has thresholds of 2 to 8 entries, with relays, replica changes, read errors and replaced hosts. It detects both planted bugs: a skip without holders, and a recovery without blobs.
+After the last fix, 4,000 fresh seeds of it had no violation, nor had 1,000 of `run_staging_seed` and 500 of `run_seed`. With a threshold of 4, neither had 200 with discarded histories and 60 of the whole cluster.
 
 ## What still waits
 
