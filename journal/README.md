@@ -146,6 +146,7 @@ figures can be out of date. The [manual](../docs/README.md) describes the presen
 - [Runs from before 0.6.0 do not continue](decisions/obsolete-runs.md)
 - [Subpackages by job](decisions/package-layout.md)
 - [Tests that earlier fixes had weakened](decisions/weakened-tests.md)
+- [The tests that 0.7.0 changed or removed](decisions/test-changes-0.7.0.md)
 - [The state of the reviews' defects, the leads and the later finds in 0.6.0](decisions/defect-reviews.md)
 - [An accuracy case that fails by chance on some CPUs](decisions/accuracy-case-noise.md)
 - [The last checks of 0.6.0](decisions/release-checks.md)

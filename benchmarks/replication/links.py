@@ -45,13 +45,13 @@ def start_uplink(target_addresses, settings):
         listener.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4 * READ_BYTES)
     routes = list(zip(listeners, target_addresses, strict=True))
     process = multiprocessing.get_context("spawn").Process(
-        target=_serve, args=(routes, settings), daemon=True
+        target=_serve_routes, args=(routes, settings), daemon=True
     )
     process.start()
     return process, [listener.getsockname() for listener in listeners]
 
 
-def _serve(routes, settings):
+def _serve_routes(routes, settings):
     uplink = RateLimit(settings.uplink_mbit_s)
     for route in routes:
         _start_thread(_accept_connections, *route, uplink, settings)

@@ -7,7 +7,7 @@ customer's report. **A figure is one run on a shared, noisy machine unless it sa
 | Study | Question | Hardware |
 | --- | --- | --- |
 | [Separate machines](#separate-machines) | Where does the time go at full size? What degrades at 10,000 clients? What bounds X-ray sizes? | 15 AMD EPYC machines |
-| [Stress](#stress) | Which inputs cause a cliff, and do the promises hold? | 1 to 8 cores of a 2.8 GHz Xeon, one disk of 259 MB/s |
+| [Stress](#stress) | Which inputs cause a sudden slowdown, and do the promises hold? | 1 to 8 cores of a 2.8 GHz Xeon, one disk of 259 MB/s |
 | [A user's trial](#a-users-trial) | Can an engineer run a sweep on real DICOM files? | The same kind of host |
 | [A harder target](#a-harder-target) | What would a serious X-ray model need? | Arithmetic, and 2 cores |
 | [Sharded trainer](#a-sharded-trainer) | Can several machines share one exact step? | 8 vCPUs, then 16 machines of 4 cores |

@@ -26,9 +26,9 @@ class LargeBuffer(mmap.mmap):
         if not sys.is_finalizing():
             with contextlib.suppress(RuntimeError):  # The exit has begun.
                 # `threading` takes locks, which a finalizer must not.
-                _thread.start_new_thread(self._release, ())
+                _thread.start_new_thread(self._release_memory, ())
 
-    def _release(self) -> None:
+    def _release_memory(self) -> None:
         with contextlib.suppress(BufferError):  # A view in the same garbage cycle unmaps it instead.
             self.close()
 

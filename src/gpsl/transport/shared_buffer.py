@@ -49,8 +49,8 @@ class SharedBuffer(LargeBuffer):
         buffer.descriptor = descriptor
         return buffer
 
-    def _release(self) -> None:
-        super()._release()
+    def _release_memory(self) -> None:
+        super()._release_memory()
         os.close(self.descriptor)
 
 

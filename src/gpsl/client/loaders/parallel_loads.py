@@ -187,7 +187,7 @@ class ParallelLoads:
                 if silent_s > max(MIN_STALL_TIMEOUT_S, 10 * self._longest_job_s):
                     raise ChildProcessError(f"the loader processes have returned nothing for {silent_s:g} s")
             except ChildProcessError as error:
-                self._suspend(str(error))
+                self._suspend_loaders(str(error))
             if on_wait:
                 on_wait()
         return self._results.pop(rows, None)
@@ -201,9 +201,9 @@ class ParallelLoads:
         """Count a job that is readable, and that may have failed only in a loader process."""
         self._failure_count = self._failure_count + 1 if has_failed else 0
         if self._pool and self._failure_count >= MAX_FAILURE_COUNT:
-            self._suspend("they fail there, as with a shared connection or an unpicklable sample")
+            self._suspend_loaders("they fail there, as with a shared connection or an unpicklable sample")
 
-    def _suspend(self, reason: str) -> None:
+    def _suspend_loaders(self, reason: str) -> None:
         logger.warning("the samples load on one core for %g s, because %s", self._retry_interval_s, reason)
         self.stop_processes()
         self._failure_count, self._retry_at = 0, time.monotonic() + self._retry_interval_s
@@ -239,7 +239,7 @@ class ParallelLoads:
                     if len(pool.process_ids) < min(len(self._pending), self.max_process_count):
                         pool.add_process()
         except OSError as error:
-            self._suspend(f"a loader process cannot start: {error}")
+            self._suspend_loaders(f"a loader process cannot start: {error}")
 
     def _discard_unusable_result(self, job: Job) -> None:
         if result := self._results.get(job.rows):
