@@ -33,6 +33,7 @@ figures can be out of date. The [manual](../docs/README.md) describes the presen
 - [The latency of one commit: a third less, and still above 3 ms](decisions/commit-latency.md)
 - [Committing a large state at every step](decisions/large-state-commit.md). **Partly superseded** (one blob and its prefix) by [state-parts](decisions/state-parts.md).
 - [A state is an index and content-addressed parts](decisions/state-parts.md)
+- [A frozen run commits groups of windows](decisions/grouped-commits.md)
 - [Streaming a state, and relaying it through all followers](decisions/blob-streaming.md)
 - [A wiped replica votes before it has the old log](decisions/log-backfill.md)
 - [A client skips missed commits with a Merkle proof](decisions/long-runs.md)

@@ -1,7 +1,7 @@
 # The state of the reviews' defects, the leads and the later finds in 0.6.0
 
 Two reviews of 0.5.0 listed the defects that its journal (J1 to J58) and its manual (M1 to M59) admitted. This page has the outcome of each, and of the leads and finds of the independent tests that followed.
-The [README](../../README.md#known-issues) lists the open bugs. A file name without a directory is in `journal/bugs`; `b/` is that directory too, and `d/` is this one.
+The [known issues](../../docs/known-issues.md) lists the open bugs. A file name without a directory is in `journal/bugs`; `b/` is that directory too, and `d/` is this one.
 
 **What kept failing.** Fixes that infer intent from the look of ids, from source code or from a few probes caused regressions, most of them twice. Those that gave silent wrong results were undone:
 the id proof, the use log for numbered files, column probes, the JPEG sign rule, tolerating bad sectors, restoring a dataset's counters, single-patient parts, split keys by id, the float32 tolerance,

@@ -1,4 +1,4 @@
-"""The open issues under "Retention and access" in the README."""
+"""The open issues under "Retention and access" in docs/known-issues.md."""
 
 import asyncio
 import shutil

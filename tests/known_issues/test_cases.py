@@ -1,4 +1,4 @@
-"""Each script in `cases/` shows one open bug of the README's known issues on real processes.
+"""Each script in `cases/` shows one open bug of docs/known-issues.md on real processes.
 
 A script exits with 1 while its bug exists, with 0 once it is fixed, and with 2 if its set-up has failed.
 `--control` leaves the trigger out. A fix deletes its script, and adds a test at the cheapest level that fails

@@ -1,4 +1,4 @@
-"""Open bugs of the README's known issues, in a client's checks of a Task."""
+"""Open bugs of docs/known-issues.md, in a client's checks of a Task."""
 
 import functools
 import os

@@ -1,4 +1,4 @@
-"""Open bugs of the README's known issues, in the patients of DICOM files and in corrected patients."""
+"""Open bugs of docs/known-issues.md, in the patients of DICOM files and in corrected patients."""
 
 import pytest
 

@@ -1,4 +1,4 @@
-"""Open bugs of the README's known issues, in what a client's records show."""
+"""Open bugs of docs/known-issues.md, in what a client's records show."""
 
 import pytest
 

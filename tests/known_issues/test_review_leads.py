@@ -1,4 +1,4 @@
-"""Open bugs of the README's known issues that the reviews of defects have led to."""
+"""Open bugs of docs/known-issues.md that the reviews of defects have led to."""
 
 import asyncio
 import contextlib
@@ -28,7 +28,7 @@ from tests.training.tasks import ConfigurableTask
 
 
 def mark_open(error_type):
-    return pytest.mark.xfail(strict=True, raises=error_type, reason="a known issue of the README")
+    return pytest.mark.xfail(strict=True, raises=error_type, reason="a known issue")
 
 
 @mark_open(AssertionError)

@@ -1,4 +1,4 @@
-"""Open bugs of the README's known issues, in the leader's checks of shared and cached values."""
+"""Open bugs of docs/known-issues.md, in the leader's checks of shared and cached values."""
 
 import gpsl
 from tests.known_issues.test_review_leads import mark_open

@@ -1,4 +1,4 @@
-"""Open bugs of the README's known issues, in the rules for a Task's state."""
+"""Open bugs of docs/known-issues.md, in the rules for a Task's state."""
 
 import contextlib
 import sys

@@ -1,4 +1,4 @@
-"""Open bugs of the README's known issues, in what the leader checks and restores of a Task."""
+"""Open bugs of docs/known-issues.md, in what the leader checks and restores of a Task."""
 
 import types
 
