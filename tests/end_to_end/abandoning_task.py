@@ -10,8 +10,7 @@ from tests.training.tasks import ConfigurableTask
 TASK_NAME = "tests.end_to_end.abandoning_task:AbandoningTask"
 REASON = "injected failure of the trial"
 GENERATOR = np.random.default_rng(7)
-STEP_COUNT = 0
-"""Both outlive the abandoned run, whose changes must not affect the next one."""
+"""The generator outlives the abandoned run, whose draws must not affect the next one."""
 _update_client_half = TrainingEngine.update_client_half
 
 
@@ -25,12 +24,12 @@ def update_client_half(engine, window, gradients):
 class AbandoningTask(ConfigurableTask):
     def __init__(self):
         super().__init__()
+        self.step_count = 0
         TrainingEngine.update_client_half = update_client_half
 
     def compute_loss(self, outputs, labels):
-        global STEP_COUNT
-        STEP_COUNT += 1
-        return super().compute_loss(outputs, labels) * min(1, STEP_COUNT / 20)
+        self.step_count += 1
+        return super().compute_loss(outputs, labels) * min(1, self.step_count / 20)
 
     def load_dataset(self, client):
         dataset = super().load_dataset(client)
